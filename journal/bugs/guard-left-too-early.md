@@ -7,7 +7,7 @@ One of 15 random seeds also ended with a file that had no day-old version.
 **Cause.** Where the version of a day ago was gone, the guard moved on to the *next* one, which is the ransomware's.
 
 **Cure.** It stays on the one *before*, until a later kept one is a day old, and for two days after its own end at most. Without that bound, a file that is saved daily at a full allowance would have others' rewrites refused for 30 days.
-`model/guarding.py` runs the rule itself. It refuted our first claim, that every file over a day old is safe: the version of a day ago must still have been there at the burst.
+`model/guarding.py`, which went with this guard, ran the rule itself. It refuted our first claim, that every file over a day old is safe: the version of a day ago must still have been there at the burst.
 
 ## Saves by renaming
 

@@ -178,6 +178,7 @@ async def test_versions_stay_thirty_days_whatever_a_device_or_three_holders_take
 async def test_a_full_allowance_thins_alike_on_all_holders_and_fails_no_save(world, grid):
     await publish(world, grid, quotas={grid.peers.key: 1_000_000})
     file = await grid.create(first := world.random.randbytes(100_000))
+    await grid.create(world.random.randbytes(880_000))  # So history has only half the quota.
     await later(world, 0.2, reviewed=False)
     for _ in range(30):
         await file.replace(world.random.randbytes(100_000))
@@ -194,6 +195,7 @@ async def test_a_burst_of_rewrites_is_refused_before_yesterdays_versions_give_wa
     await publish(world, grid, quotas={grid.peers.key: 1_000_000})
     texts = [world.random.randbytes(100_000) for _ in range(8)]
     files = [await grid.create(text) for text in texts]
+    await grid.create(world.random.randbytes(110_000))  # So the quota is nearly full.
     await later(world, 2, reviewed=False)
     for file in files[:4] * 3:
         await file.replace(world.random.randbytes(100_000))
@@ -205,11 +207,9 @@ async def test_a_burst_of_rewrites_is_refused_before_yesterdays_versions_give_wa
     await files[5].replace(texts[5] + b"and another")
     assert [(await contents(file))[0] for file in files] == texts
     await files[0].restore((await files[0].history())[-1])
-    await files[1].forget_history()
-    await asyncio.sleep(1)
-    await files[4].replace(world.random.randbytes(100_000))
-    await later(world, 1)
-    await files[6].replace(world.random.randbytes(100_000))
+    await later(world, 8)
+    for file in files[4:]:
+        await file.replace(world.random.randbytes(100_000))
 
 
 @on_device()
@@ -278,10 +278,11 @@ async def test_a_tree_from_before_history_gets_it_under_the_same_caps(world):
 async def test_on_a_larger_grid_the_allowance_is_for_all_servers_together(world, grid):
     await publish(world, grid, quotas={grid.peers.key: 1_500_000})
     files = [await grid.create(b"") for _ in range(12)]
-    for file in files * 6:
+    for file in files * 7:
         await file.replace(world.random.randbytes(40_000))
     await asyncio.sleep(3 * AUDIT_S)
-    assert share_bytes(400_000) < sum(map(kept_bytes, world.servers)) / 10 < share_bytes(850_000)
+    unused = 1_500_000 - (await own_usage(grid.peers)).used_bytes
+    assert share_bytes(400_000 + unused) < sum(map(kept_bytes, world.servers)) / 10 < share_bytes(850_000 + unused)
 
 
 @on_device()

@@ -8,7 +8,6 @@ from tenfold.errors import RefusedError
 from tenfold.protocol.wire.history_messages import KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.server.history.keeper import REVIEW_S
 from tenfold.server.history.lists import KeptList
 from tests.repair.test_leaving import has_left, leave
 from tests.simulation.machines import outcome
@@ -20,19 +19,6 @@ from tests.versions.test_mending import edited
 from tests.versions.test_read_errors import fail_reads
 from tests.versions.test_removed_files import two_days_old
 from tests.versions.test_small_disks import stored_bytes
-
-
-@known("holders cannot tell which files have had one name, so each guards its own last days")
-@on_device()
-async def test_daily_saves_by_renaming_keep_to_the_allowance(world, grid):
-    root, _, _ = await two_days_old(world, grid, "f", 400_000)
-    for _ in range(3):
-        await later(world, 1, reviewed=False)
-        await (root / "tmp").put(world.random.randbytes(400_000))
-        await (root / "tmp").rename(root / "f")
-        await settled()
-    await asyncio.sleep(REVIEW_S)
-    assert (await grid.usage()).history_bytes < 550_000
 
 
 @known("a holder whose disk is full does without a version, and no other server takes its share")
@@ -150,7 +136,6 @@ async def test_a_pack_with_a_bad_sector_gives_its_dead_bytes_back(world, grid):
     assert stored_bytes(server) < 100_000
 
 
-@known("no rewrite is refused for a version that is minutes old")
 @on_device()
 async def test_what_was_just_saved_outlasts_uploads_of_over_half_the_quota(world, grid):
     root, _, _ = await two_days_old(world, grid, "wxyz", 100)

@@ -8,16 +8,16 @@ from unittest import mock
 
 import pytest
 
-import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.trash.fingerprints import stamps_under
 from tenfold.client.directory.trash.member_trash import MemberTrash
 from tenfold.errors import DeletedError, RefusedError
+from tenfold.peers.kept import Lists
 from tenfold.protocol.file import accounting
-from tenfold.protocol.file.keeping import DAY_S, next_history
 from tests.operations.test_cooperative import Member
 from tests.versions.helpers import kept_bytes, later, moment, on_device, settled, tree
+from tests.versions.holding import days_ago, reviewed
 from tests.versions.test_keeping import publish
 
 SIZE = 220_000
@@ -109,6 +109,16 @@ async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_ta
     assert len(await root.trash()) == 2
 
 
+async def check_erased(world, grid, files):
+    """At once no history is listed, and nothing is left once the holds have ended."""
+    for file in files:
+        await (lists := Lists(grid.peers, file.cap.index)).ask_all(lists.holders.servers)
+        assert lists.has_all and not lists.offers
+    await later(world, 8, reviewed=False)
+    await reviewed(world)
+    assert not any(server.server.store.archive.card(file.cap.index) for server in world.servers for file in files)
+
+
 async def fill_quota(path):
     """To the last few bytes. No trash gives way."""
     file = await path.create(b"")
@@ -188,7 +198,7 @@ async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(wor
             files.append(file := await (root / "d/tmp").create(text))
             await (root / "d/tmp").rename(root / "d/a")
         await settled()
-        await later(world, 2)
+        await later(world, 9)
         before = await moment(grid)
     await (root / "d/a").remove()
     await (root / "new").create(world.random.randbytes(420_000))
@@ -202,14 +212,14 @@ async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(wor
     else:
         await (root.empty_trash if how == "empty" else root.forget_history)()
     await asyncio.sleep(2)
-    assert not any(server.server.store.archive.card(file.cap.index) for server in world.servers for file in files)
+    await check_erased(world, grid, files)
 
 
 @pytest.mark.parametrize("then", ["restore", "empty", "wait"])
 @pytest.mark.parametrize("removed", ["d", "d/a"], ids=["a tree", "more than the allowance"])
 @on_device()
 async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid, removed, then):
-    root, texts, before = await two_days_old(world, grid, ["d/a"], 600_000)
+    root, texts, before = await two_days_old(world, grid, ["d/a"], 700_000)
     await (root / removed).remove(recursive=True)
     await (root / "junk").create(world.random.randbytes(SIZE), mtime_ns=1)
     await (root / "junk").remove()
@@ -224,8 +234,9 @@ async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid
         assert await read(root, texts) == texts
     else:
         await (root.empty_trash() if then == "empty" else later(world, 1.01, reviewed=False))
-        await (root / "new").create(world.random.randbytes(600_000))
-        await settled()
+        await (root / "new").create(world.random.randbytes(400_000))  # What was removed is held.
+        await later(world, 8, reviewed=False)
+        await reviewed(world)
         assert all(kept_bytes(server) < 100_000 for server in world.servers)
 
 
@@ -284,24 +295,22 @@ async def test_another_device_goes_on_from_a_kill_around_the_deletion(world, gri
     monkeypatch.undo()
     if then == "empty":
         await root.empty_trash()
-        await settled()
-        assert not any(server.server.store.archive.card(file.cap.index) for server in world.servers)
+        await check_erased(world, grid, [file])
     else:
         await (root / "new").create(world.random.randbytes(420_000))
         await root.restore_to(before)
         assert await read(root, texts) == texts
 
 
-def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back(shared_grid, monkeypatch):
-    def backdated(base, now_us, *others, **options):
-        return next_history(base, now_us if base else now_us - 2 * DAY_S * 10**6, *others, **options)
-
-    member, texts = Member(shared_grid, "extorted", quota="2 MB"), {name: os.urandom(600_000) for name in "abc"}
-    member("alias", "create", "mine")
-    with monkeypatch.context() as patch, tenfold.connect_blocking(member.home) as grid:
-        patch.setattr("tenfold.client.write.author.next_history", backdated)
+def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back(make_grid, tmp_path):
+    texts = {name: os.urandom(600_000) for name in "abc"}
+    with days_ago(2, tmp_path):
+        member = Member(grid := make_grid(), "extorted", quota="2 MB")
+        member("alias", "create", "mine")
         for name, text in texts.items():
-            grid.path(f"mine:{name}").create(text)
+            member("put", "-", f"mine:{name}", stdin=text)
+    grid.stop()
+    grid.start(*range(10))
     before = datetime.now(UTC).isoformat()
     for name, code in ("a", 0), ("b", 4):
         member("rm", f"mine:{name}")

@@ -8,7 +8,6 @@ import pytest
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt
 
 from model import handing
-from model.guarding import exhaust_guarding, exhaust_renaming
 from model.keeping import RULES, exhaust_keeping
 from tenfold.format import checksums, chunks
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
@@ -67,7 +66,7 @@ def test_servers_that_swap_in_a_ring_count_on_each_other_one_way_only(miscount, 
 
 def test_holders_thin_alike_however_far_each_has_got_although_signed_times_go_backwards():
     def order(versions):
-        return [versions[at] for _, at in keeping.ranks(versions, 0, 0)]
+        return [versions[at] for _, at in keeping.ranks(versions, 0)]
 
     rng = random.Random(0)
     for _ in range(200):
@@ -82,25 +81,6 @@ def test_three_liars_cannot_make_a_date_pass_for_seen_that_no_honest_holder_saw(
     for count, lies in itertools.product(range(8), itertools.product((0, 4700, 5000, 5300, 9000), repeat=3)):
         date_s = keeping.seen_date_s([*[5000] * count, *lies])
         assert date_s == 5000 if count > 3 else date_s in (5000, None)
-
-
-def test_whatever_gives_way_a_version_from_before_each_save_stays_for_a_day():
-    result = exhaust_guarding()
-    assert not result.failure and result.saves > 1000
-
-
-def test_the_model_fails_if_only_the_very_version_of_a_day_ago_is_guarded():
-    def guarded(versions, _, now_s):
-        spans = enumerate((one.time_us // 10**6, one.ended_s) for one in versions)
-        return next((at for at, (began_s, ended_s) in spans if began_s <= now_s - DAY_S < ended_s), None)
-
-    assert exhaust_guarding(guarded).failure == "exposed"
-
-
-def test_a_name_that_is_saved_by_renaming_is_as_safe_at_the_cost_of_two_more_versions():
-    result = exhaust_renaming()
-    assert (result.failure, result.saves) == ("", 3)
-    assert exhaust_renaming(for_heirs=False).failure == "exposed"
 
 
 def test_three_false_ages_make_no_version_older_than_an_honest_holder_has_it():
@@ -126,14 +106,14 @@ def test_holders_that_thin_by_different_steps_keep_the_same_versions(seed):
     times_us = list(itertools.accumulate(int(2 ** rng.uniform(15, 36)) for _ in range(61)))
     ended_s = [now_s - (times_us[-1] - time_us) // 10**6 for time_us in times_us[1:]]
     versions = [Kept(at, b"", 1, 30, times_us[at], ended_s[at]) for at in range(60)]
-    spared, outcomes = versions[keeping.guarded(versions, times_us[-1], now_s)], set()
+    held, outcomes = rng.choice(versions), set()
     for step in 1, 5, 45:
         left = versions
         while len(left) > 15:
-            going = {at for _, at in keeping.ranks(left, times_us[-1], now_s)[:step]}
+            going = {at for _, at in keeping.ranks(left, times_us[-1], [left.index(held)])[:step]}
             left = [version for at, version in enumerate(left) if at not in going]
         outcomes.add(tuple(left))
-    assert len(outcomes) == 1 and spared in left
+    assert len(outcomes) == 1 and held in left
 
 
 def test_a_writer_cannot_give_two_chunks_one_lock():

@@ -129,6 +129,7 @@ async def test_a_file_with_earlier_versions_is_freed_on_a_disk_that_another_prog
     await keep_full(full, 70)
     assert stored_bytes(full) > 700_000
     await file.delete()
+    await later(world, 8)  # It was held.
     await asyncio.sleep(90)
     assert stored_bytes(full) < 300_000
 

@@ -3,8 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
-
 from tenfold.errors import RefusedError
 from tests.versions.helpers import contents, on_device, settled
 from tests.versions.test_keeping import publish
@@ -28,7 +26,6 @@ async def test_a_young_files_first_version_outlasts_a_burst(world, grid):
     await check_burst(world, grid, 80_000)
 
 
-@pytest.mark.xfail(strict=True, reason="first versions give way last, but no rewrite is refused for them")
 @on_device()
 async def test_so_it_does_if_the_first_versions_alone_pass_the_allowance(world, grid):
     await check_burst(world, grid, 180_000)

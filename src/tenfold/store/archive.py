@@ -24,7 +24,10 @@ from tenfold.store.volume import JOB_BYTES, Volume, unreadable
 
 ANCHOR_BYTES = 4
 _TABLE = re.compile(r"kept-table-(\d{11})-[ab]")
-_CARD = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
+_FIRST_FIELDS = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
+"""Those that release 0.7.0 knows. A table has the others apart, so that a server can go back to it."""
+_CARD = struct.Struct(_FIRST_FIELDS.format + "QI")
+_MORE_BYTES = _CARD.size - _FIRST_FIELDS.size
 _BUCKET_BITS = 12
 _FRAME_BYTES = 64 << 10
 _SLACK_BYTES = 16 << 10
@@ -50,6 +53,10 @@ class Card(NamedTuple):
     rank_bits: int = 0
     rank_us: int = 0
     """With the bits, the rank of the version that would give way first."""
+    held_bytes: int = 0
+    """What would be left of `kept_bytes` once all else had given way."""
+    exposed_bytes: int = 0
+    """What the newest held version shares with the anchor, and so could yet come to cost."""
 
     @property
     def place(self) -> Place:
@@ -62,6 +69,7 @@ class Account(msgspec.Struct, gc=False):
     quota_bytes: int = 0
     kept_bytes: int = 0
     guarded_bytes: int = 0
+    held_bytes: int = 0
 
 
 class _Work(NamedTuple):
@@ -76,6 +84,20 @@ class _Frame(msgspec.Struct, array_like=True):
     cards: bytes
     live: dict[int, int] | None = None
     """Of the packs for which it has changed. The frames of one `sync` count only with the last, which has this."""
+    more: bytes = b""
+    """The cards' later fields."""
+
+    @staticmethod
+    def of(cards: bytes, live: dict[int, int] | None) -> "_Frame":
+        each = [cards[at : at + _CARD.size] for at in range(0, len(cards), _CARD.size)]
+        return _Frame(b"".join(one[:-_MORE_BYTES] for one in each), live, b"".join(one[-_MORE_BYTES:] for one in each))
+
+    def whole_cards(self) -> bytes:
+        size, count = _FIRST_FIELDS.size, len(self.cards) // _FIRST_FIELDS.size
+        first, more = self.cards, self.more or bytes(count * _MORE_BYTES)
+        return b"".join(
+            first[n * size : (n + 1) * size] + more[n * _MORE_BYTES : (n + 1) * _MORE_BYTES] for n in range(count)
+        )
 
 
 _decode = msgspec.msgpack.Decoder(_Frame).decode
@@ -193,6 +215,7 @@ class Archive:
         account.quota_bytes = max(account.quota_bytes, card.quota_bytes)
         account.kept_bytes += sign * card.kept_bytes
         account.guarded_bytes += sign * card.guarded_bytes
+        account.held_bytes += sign * card.held_bytes
         if not account.kept_bytes:
             del self.accounts[card.owner]
 
@@ -247,7 +270,7 @@ class Archive:
         batches, live = [], Counter[int]()
         while body := _frame_at(mirrors, generation, at):
             frame, at = _decode(body), at + _stored_bytes(len(body))
-            batches.append(frame.cards)
+            batches.append(frame.whole_cards())
             if frame.live is not None:
                 dict.update(live, frame.live)
                 size, count = at, len(batches)
@@ -295,7 +318,7 @@ class Archive:
         await self.shelf.flush(sync=True, to_free=to_free)
         step = _FRAME_BYTES // _CARD.size * _CARD.size
         for start in range(0, len(packed) + 1, step):
-            frame = _Frame(packed[start : start + step], live if start + step > len(packed) else None)
+            frame = _Frame.of(packed[start : start + step], live if start + step > len(packed) else None)
             body = msgspec.msgpack.encode(frame)
             stored = cells.encode(_tag(self._generations[-1], at), body, spares=_spares(len(body)))
             try:

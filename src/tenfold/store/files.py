@@ -56,6 +56,8 @@ class Version(msgspec.Struct, eq=False, gc=False):
     superseded_at: float | None = None
     replayable: bool = True
     """Whether recovery would have it: it is in its file's row, or was made after that was written."""
+    left_day: int = 0
+    """When it was superseded: see `holding.py`. 0 if that was before its row was written."""
 
     @property
     def rooted(self) -> Rooted:
@@ -243,7 +245,7 @@ class Files:
             del self.busy[file.index]
             self._rest(file)
 
-    def change(self, file: File, number: int, state: FileState, made: Version | None, now: float) -> None:
+    def change(self, file: File, number: int, state: FileState, made: Version | None, now: float, day: int) -> None:
         """A copy for which there is no version gets one with nothing in it. Only a damaged log brings that about."""
         versions = file.versions
         leaving: dict[CopyKey, None] = {}
@@ -259,7 +261,7 @@ class Files:
                 version = versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
             version.copy, version.superseded_at, version.replayable = copy, None, True
         for key in leaving:
-            versions[key].superseded_at = now
+            versions[key].superseded_at, versions[key].left_day = now, day
             self.superseded.append((now, file, key))
         file.state, file.known = state, True
         self.recharge(file)

@@ -70,6 +70,8 @@ class Saved(msgspec.Struct, array_like=True, gc=False):
     Its extents had been synced.
     """
     records_at: int
+    day: int = 0
+    """Replaying must hold the same copies as the save did, and no others."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -303,7 +305,7 @@ class Parts:
         else:
             self.meta[key] = value
 
-    def save(self, file: File, state: FileState, delta: Delta | None) -> None:
+    def save(self, file: File, state: FileState, delta: Delta | None, day: int) -> None:
         log, number = self.log, self.log.change + 1
         loggable, records, bare = file.can_replay(state, delta), b"", None
         if delta:
@@ -317,7 +319,7 @@ class Parts:
             bare = replace(delta, runs=runs, extents=extents if loggable else ())
         # Recovery reads no grave, so it has the state before this one only if that is in a row which stays.
         change = state.encode(file.state if file.index in self.heads and file.index not in self.heads.dead else None)
-        item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
+        item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes, day))
         size = logged_bytes(len(item), len(records))
         if delta and (records or not (delta.extents or file.state.copies or (state.head and state.head.deleted))):
             if self._may_use_ballast(file, delta, size):
@@ -328,7 +330,7 @@ class Parts:
         logged = self._admit(size, loggable=loggable)
         if self._is_crowded():
             self._admit_row(file, state)
-        self.apply(file, number, state, delta, len(item))
+        self.apply(file, number, state, delta, len(item), day)
         if logged:
             file.frame = log.append(file.index, item, records, size)
         else:
@@ -337,7 +339,7 @@ class Parts:
         self.volume.owed_steps += STEPS_PER_SAVE
         self.wake()
 
-    def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
+    def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int, day: int = 0) -> None:
         files, now = self.files, self.volume.now()
         made = self._derive(file, state, delta) if delta else None
         if not files.dirty or self.dirty_since is None:
@@ -346,7 +348,7 @@ class Parts:
             self.dirty_bytes += 2 * max(size, file.size - FILE_BYTES)
         if len(state.copies) < len(file.state.copies):
             self.freed_bytes += max(0, _chunks(file.state) - _chunks(state)) * RECORD_BYTES
-        files.change(file, number, state, made, now)
+        files.change(file, number, state, made, now, day)
         self.log.change = max(self.log.change, number)
         if len(files.superseded) > MAX_SUPERSEDED and not self.volume.blocking:
             files.expire(now)

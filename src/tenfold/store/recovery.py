@@ -210,7 +210,7 @@ async def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]
             # A frame that a lost checkpoint had freed may be partly overwritten.
             unsound = ChunkSet.of([] if frame.are_sound else [(run.first, run.count) for run in runs])
             state = _over_gap(file.state, state, delta, unsound)
-        parts.apply(file, saved.change, state, delta, len(item))
+        parts.apply(file, saved.change, state, delta, len(item), saved.day)
         lost.discard(index) if is_whole else lost.add(index)
     parts.log.change = max(parts.log.change, frame.label.change)
 

@@ -11,7 +11,11 @@ from tenfold.format.refusal import Reason
 log = logging.getLogger("tenfold.mount")
 
 FAILURES = (TenfoldError, OSError)
-_REFUSALS: dict[str, int] = {Reason.OVER_QUOTA: errno.EDQUOT, Reason.DISK_FULL: errno.ENOSPC}
+_REFUSALS: dict[str, int] = {
+    Reason.OVER_QUOTA: errno.EDQUOT,
+    Reason.HISTORY_FULL: errno.EDQUOT,
+    Reason.DISK_FULL: errno.ENOSPC,
+}
 
 
 def os_error(code: int) -> OSError:

@@ -55,7 +55,7 @@ def _status(error: TenfoldError) -> HTTPStatus:
             return HTTPStatus.BAD_REQUEST
         case ConflictError():
             return HTTPStatus.PRECONDITION_FAILED
-        case RefusedError(reason=Reason.OVER_QUOTA | Reason.DISK_FULL) | DeviceFullError():
+        case RefusedError(reason=Reason.OVER_QUOTA | Reason.HISTORY_FULL | Reason.DISK_FULL) | DeviceFullError():
             return HTTPStatus.INSUFFICIENT_STORAGE
         case RefusedError():
             return HTTPStatus.FORBIDDEN

@@ -110,10 +110,9 @@ def day_of(header: Header, now_s: int) -> int:
 
 def dated(old: FileState, new: FileState, now_s: int) -> FileState:
     """With a day on each copy that has just come. Another share of the same version passes its day on."""
-    copies = new.copies
+    copies, days = new.copies, {copy.header.id: copy.day for copy in old.copies}
     for at, copy in enumerate(copies):
-        if not (copy.day or old.copy(copy.header.id, copy.share)):
-            day = next((one.day for one in old.copies if one.header.id == copy.header.id), day_of(copy.header, now_s))
+        if not copy.day and (day := days.get(copy.header.id, day_of(copy.header, now_s))):
             copies = *copies[:at], replace(copy, day=day), *copies[at + 1 :]
     return new if copies is new.copies else replace(new, copies=copies)
 
@@ -130,17 +129,24 @@ def replacement(state: FileState) -> Header | None:
     return next((header for header in state.headers() if header.version == floor), None) or state.newest()
 
 
-def nights_of(copy: Copy, after: FileState, day: int) -> Nights:
-    """Rules 1 and 4, for a copy that has left its file's state on that day. One that was handed over is not held."""
+def leaving_day(after: FileState, now_s: int) -> int:
+    """Rule 2, for the copies that a change drops."""
+    is_near_midnight = (now_s + SLACK_S) % DAY_S < 2 * SLACK_S
+    return day_of(newer, now_s) if is_near_midnight and (newer := replacement(after)) else now_s // DAY_S
+
+
+def is_held(copy: Copy, newer: Header, day: int) -> bool:
+    """Rules 1 and 4, if that version replaces the copy on that day. A day far ahead came from a wrong clock."""
     header = copy.header
-    if copy.day in (day, day + 1) and (header.history or Tag.DAY in header.tags):
-        return NO_NIGHTS
-    if header.deleted or not (newer := replacement(after)) or header in after.headers():
-        return NO_NIGHTS
-    if copy.day < day:
-        return Nights(copy.day + 1, day)
-    came_by_a_wrong_clock = copy.day > day + 1
-    return Nights(day + 1, day) if came_by_a_wrong_clock or Tag.DAY in newer.tags else NO_NIGHTS
+    is_from_before = not (header.history or Tag.DAY in header.tags) and Tag.DAY in newer.tags
+    return not header.deleted and (is_from_before or not day <= copy.day <= day + 1)
+
+
+def nights_of(copy: Copy, after: FileState, day: int) -> Nights:
+    """For a copy that has left its file's state on that day. One that was handed over stays there as a doubt."""
+    if (newer := replacement(after)) and is_held(copy, newer, day) and copy.header not in after.headers():
+        return Nights(min(copy.day, day) + 1, day)
+    return NO_NIGHTS
 
 
 # ---- Signatures ----

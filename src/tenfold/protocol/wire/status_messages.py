@@ -260,6 +260,8 @@ class Usage(Message):
     """What each one's earlier versions take."""
     held_bytes: tuple[Count, ...] = ()
     """How much of that no key can erase. It includes what has been replaced within the last minute."""
+    newly_held_bytes: tuple[Count, ...] = ()
+    """About how much of that was put on hold today and yesterday, since the server's start."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | GetQuota | Leave | Reach

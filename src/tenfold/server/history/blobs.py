@@ -28,8 +28,14 @@ def unpack(stored: bytes, top: bytes, share: int, *, is_sound: bool) -> Blob | N
     records, mirrors = (stored[edge:-edge], [stored[:edge], stored[-edge:]]) if edge else (stored, [top])
     if is_sound:
         return Blob(records, mirrors[0], [])
-    if not (leaves := mended_leaves([found := chunks.closed_leaves(records, share), *mirrors], top)):
-        return None
-    starts = range(0, len(leaves), HASH_BYTES)
-    rotten = [at // HASH_BYTES for at in starts if not found.startswith(leaves[at : at + HASH_BYTES], at)]
-    return Blob(records, leaves, rotten)
+    blob = None
+    for hashed in (
+        chunks.closed_leaves,
+        chunks.leaves,
+    ):  # A file without history has no openers, and so no closed records.
+        if leaves := mended_leaves([found := hashed(records, share), *mirrors], top):
+            starts = range(0, len(leaves), HASH_BYTES)
+            rotten = [at // HASH_BYTES for at in starts if not found.startswith(leaves[at : at + HASH_BYTES], at)]
+            if not blob or len(rotten) < len(blob.rotten):
+                blob = Blob(records, leaves, rotten)
+    return blob

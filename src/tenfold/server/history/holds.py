@@ -14,10 +14,11 @@ from typing import NamedTuple
 
 from tenfold.format.statements import Header
 from tenfold.protocol.file import keeping
+from tenfold.protocol.file.holding import NO_NIGHTS, Nights
 from tenfold.protocol.file.keeping import Ending, Kept, Rank
 from tenfold.protocol.file.state import Copy
 from tenfold.protocol.membership.placement import Group
-from tenfold.server.history.lists import NEVER, digest_of
+from tenfold.server.history.lists import digest_of
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError
 
@@ -31,6 +32,8 @@ MAX_STUCK_HOLDS = 4 * HURRIED_HOLDS
 _ENDING = struct.Struct(">QQ?Q")
 _LATEST_BYTES = 8
 """A hold's note has only the first field. Unless the others are as usual, a second hold has them all."""
+_WITH_NIGHTS = struct.Struct(_ENDING.format + "II")
+"""The note of a hold by the rule of `holding.py`."""
 
 
 class Held(NamedTuple):
@@ -72,6 +75,12 @@ class Holds:
             self._store.hold(index, header.id, note)
         self.queue(index, hurried=holds >= (MAX_STUCK_HOLDS if index in self.stuck else HURRIED_HOLDS))
 
+    def hold(self, header: Header, ending: Ending) -> None:
+        """For its nights, whether or not it is kept as history too."""
+        self._store.hold(header.index, header.id, _WITH_NIGHTS.pack(*ending[:4], *ending.nights))
+        self.settled.pop((header.index, header.id), None)
+        self.queue(header.index)
+
     def queue(self, index: bytes, *, hurried: bool = False) -> None:
         if hurried:
             self.hurried[index] = None
@@ -82,17 +91,28 @@ class Holds:
     def held(self, index: bytes) -> list[Held]:
         """Oldest first."""
         found: dict[Copy, Ending | None] = {}
+        by_rule: dict[Copy, Ending] = {}
         for copy, note in self._store.holds(index):
             first, latest_s = found.get(copy), int.from_bytes(note[:_LATEST_BYTES])
-            if not first:
+            if len(note) == _WITH_NIGHTS.size:
+                *fields, first_night, last_night = _WITH_NIGHTS.unpack(note)
+                nights = Nights(first_night, last_night).joined(by_rule[copy].nights if copy in by_rule else NO_NIGHTS)
+                by_rule[copy] = Ending(*fields)._replace(nights=nights, is_named=False)
+            elif not first:
                 found[copy] = Ending(latest_s) if note else None
             elif len(note) == _ENDING.size and first == Ending(latest_s):
                 found[copy] = keeping.corrected(Kept.of(copy.header, *_ENDING.unpack(note)), self.now_s()).ending
+        for copy, ending in by_rule.items():
+            found[copy] = (found.get(copy) or ending)._replace(nights=ending.nights)
         return sorted(map(Held._make, found.items()), key=lambda held: held.copy.header.version)
 
     def unshelved(self, index: bytes) -> list[tuple[Copy, Ending]]:
         """The kept versions that are only held."""
         return [(copy, end) for copy, end in self.held(index) if end and (index, copy.header.id) not in self.settled]
+
+    def for_nights(self, index: bytes) -> list[Copy]:
+        """Those of them that the rule of `holding.py` keeps."""
+        return [copy for copy, ending in self.unshelved(index) if ending.nights.are_held(self.now_s())]
 
     async def off_shelf(self, index: bytes) -> list[Copy]:
         """With those that only an unconfirmed save has replaced."""
@@ -102,18 +122,21 @@ class Holds:
         """For each file, the digest of its whole versions, whether they are on the shelf or still held."""
         found = {card.file: card.digest async for card in self._archive.cards(group.lo, group.hi)}
         for index in filter(group.holds, self.waiting | self.stuck):
-            held = {copy.header.id for copy, _ in self.unshelved(index) if not copy.missing}
+            held = {Kept.of(copy.header, *ending) for copy, ending in self.unshelved(index) if not copy.missing}
             found[index] = found.get(index, 0) ^ digest_of(held)
         return found
 
     def ranked(self, index: bytes) -> list[tuple[Rank, Copy]]:
-        """In the order in which they give way."""
+        """Those that may give way, in that order."""
         if not (held := self.unshelved(index)):
             return []
         newest = self._store.head(index).newest()
         current_us = newest.history.time_us if newest and newest.history else 0
-        ranks = keeping.ranks([Kept.of(copy.header, *ending) for copy, ending in held], current_us, self.now_s())
-        return [(rank, held[at][0]) for rank, at in ranks] or [(NEVER, held[0][0])]
+        versions = [Kept.of(copy.header, *ending) for copy, ending in held]
+        return [
+            (rank, held[at][0])
+            for rank, at in keeping.ranks(versions, current_us, keeping.held(versions, self.now_s()))
+        ]
 
     def free(self, needless: list[Header]) -> None:
         for header in needless:

@@ -10,15 +10,14 @@ copy without listing it, until repair brings the fellow holders' lists and heade
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.history import NO_NAME, WHOLE
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.kept import Lists
-from tenfold.protocol.file import keeping
+from tenfold.protocol.file import holding, keeping
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.server.history.ceiling import Ceiling
 from tenfold.server.history.holds import HURRIED_FILES, HURRIED_HOLDS, Holds
-from tenfold.server.history.space import Space
 from tenfold.server.serving.shares import Shares
 from tenfold.store.arm import urgency
 from tenfold.store.store import Urgency
@@ -34,23 +33,33 @@ def _complete(copies: Iterable[Copy]) -> Iterator[Header]:
 
 
 class Intake:
-    def __init__(self, shares: Shares, holds: Holds, space: Space) -> None:
-        self._store, self._archive, self._holds, self._space = shares.store, shares.store.archive, holds, space
+    def __init__(self, shares: Shares, holds: Holds, ceiling: Ceiling) -> None:
+        self._store, self._archive, self._holds, self._ceiling = shares.store, shares.store.archive, holds, ceiling
         self.on_erasure: Callable[[bytes], None] = lambda index: None
+        self.on_late: Callable[[bytes], None] = lambda index: None
+        """Hears of a file whose new copy may have been on other holders since an earlier day."""
         self._overtaken: dict[bytes, bytes] = {}
         """By file, a copy that was saved. The notice of a save that this server missed has replaced its own."""
 
     def resume(self) -> None:
         """At a start, while the store still has the copies that replaying its log has replaced."""
         for index, copies in self._store.superseded().items():
-            if any(copy.header.history for copy in copies):
-                self._hold(index, copies, self._store.head(index), within_s=int(self._store.replayed_age_s))
+            state, within_s = self._store.head(index), int(self._store.replayed_age_s)
+            self._hold_for_nights(copies, state, within_s)
+            self._hold(index, copies, state, within_s=within_s)
+            if self._store.holds(index) or any(copy.header.history for copy in copies):
                 self._holds.queue(index)
+                self._ceiling.recount(index, self._holds.for_nights(index), state)
         if self._holds.waiting:
             self._store.record_holds()  # The log is being written again, so another start could not date them.
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
-        self._note_arrival(old, new)
+        if new.copies and not old.copy((copy := new.copies[-1]).header.id, copy.share):
+            self._note_arrival(old, new)
+            if old.copies and old.copies[-1].header.id != copy.header.id:
+                self._ceiling.note_arrival(old.copies[-1], copy)
+            if copy.day > holding.signed_day(copy.header):
+                self.on_late(index)
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
             if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():
                 self._overtaken[index] = old.floor().id
@@ -61,7 +70,13 @@ class Intake:
                 if history and history.kept != NO_NAME:
                     self._holds.on_gap(index)
             return
+        for copy in self._hold_for_nights(leaving, new):
+            self._ceiling.note_hold(copy, new)
+        if self._ceiling.expects(index):
+            self._holds.queue(index)
         if not (before := leaving[0].header.history or leaving[-1].header.history):
+            if self._archive.card(index):  # One of them may be the anchor.
+                self._hold(index, leaving, new)
             return
         overtaken = self._overtaken.pop(index, b"")
         if not self._needs_no_hold(leaving, new):
@@ -73,8 +88,20 @@ class Intake:
                 self._holds.queue(index, hurried=True)
         elif after.kept != before.kept and all(copy.header.id != new.copies[0].header.parent for copy in leaving):
             self._holds.on_gap(index)
-        if after and index in self._holds.waiting:
-            self._space.expect(leaving[0].header, new.copies[0])
+
+    def _hold_for_nights(self, leaving: Sequence[Copy], state: FileState, within_s: int = 0) -> list[Copy]:
+        """The rule of `holding.py`. Returns those that it holds."""
+        held = []
+        for copy in leaving:
+            if (day := self._store.left_day(copy)) and (nights := holding.nights_of(copy, state, day)).last:
+                is_from_writer = not within_s and urgency.get() is not Urgency.REPAIR
+                known = [*(one.header for one in leaving), *state.headers()]
+                ending = keeping.ending(
+                    copy.header, known, self._holds.now_s(), within_s, is_from_writer=is_from_writer
+                )
+                self._holds.hold(copy.header, ending._replace(nights=nights))
+                held.append(copy)
+        return held
 
     def _note_arrival(self, old: FileState, new: FileState) -> None:
         """Unless its parent is kept, nothing else would show when a save from a slow clock was made.
@@ -95,10 +122,13 @@ class Intake:
             holds.queue(header.index)
 
     def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
-        if (head := state.head) and head.history and keeping.is_rewrite(head, header, added_chunks):
-            if len(self._holds.waiting) > MAX_WAITING_FILES:
+        if len(self._holds.waiting) > MAX_WAITING_FILES and state.copies:
+            base, day = state.copies[-1], holding.day_of(header, self._holds.now_s())
+            if holding.is_held(base, header, day) or (
+                header.history and keeping.is_rewrite(base.header, header, added_chunks)
+            ):
                 raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
-            self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
+        self._ceiling.admit(state, header, added_chunks)
 
     def _needs_no_hold(self, leaving: Sequence[Copy], state: FileState) -> bool:
         """As after most small saves: the one copy that is left is a child which does not name it."""

@@ -27,6 +27,7 @@ from tenfold.store.store import DiskFullError, StoreError, Urgency
 log = logging.getLogger(__name__)
 
 REVIEW_S = 600.0
+_RETRY_S = 2.0
 _BATCH_FILES = 256
 _BATCH_S = 10.0
 """Files that fall due within this time share their syncs."""
@@ -37,13 +38,19 @@ class Keeper:
         self._shares, self._space = shares, space
         self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
         self.holds = Holds(shares, on_gap)
-        self.intake = Intake(shares, self.holds, space)
+        self.intake = Intake(shares, self.holds, space.ceiling)
         self.settler = Settler(shares, membership, self.holds, space)
         self.timekeeper = Timekeeper(shares)
         self._wanted = 0, False
         """The most room that has been asked for since the last pass, and whether for repair."""
         self._pass_ended = asyncio.Event()
-        self._reviewed_at = -math.inf
+        self._reviewed_at = self._weighed_at = self._woken_at = -math.inf
+        space.on_put_off = self._wake_soon
+
+    def _wake_soon(self) -> None:
+        if self._host.now() >= self._woken_at:
+            self._woken_at = self._host.now() + _RETRY_S
+            asyncio.get_running_loop().call_later(_RETRY_S, self.holds.wake.set)
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
@@ -107,6 +114,8 @@ class Keeper:
             for index in self.holds.undecided:
                 self.holds.on_gap(index)
             await self._review()
+        if is_review or self._host.now() >= self._weighed_at + SETTLE_S / 2:  # Files may have grown into allowances.
+            self._weighed_at = self._host.now()
             owners |= dict.fromkeys(self._archive.accounts)
         free_bytes = self._store.free_bytes
         for index, needed_bytes in self.holds.stuck.items():
@@ -114,7 +123,7 @@ class Keeper:
                 self.holds.queue(index)
         with suppress(DiskFullError):
             await self.holds.sync()
-        await self._space.make_room(owners, self._unguarded_bytes)
+        await self._space.make_room(owners)
         await self._relieve()
 
     async def _settle_file(self, index: bytes, giving_way: Collection[Copy] = ()) -> bytes:
@@ -149,10 +158,10 @@ class Keeper:
             for header in going:
                 self.holds.queue(header.index, hurried=True)
             return
-        guarded_too = self._store.free_bytes + self._unguarded_bytes() < (wanted_bytes if for_repair else reserved // 2)
+        anchors_too = self._store.free_bytes + self._spare_bytes() < (wanted_bytes if for_repair else reserved // 2)
         short_bytes, chosen = max(wanted_bytes, reserved) - self._store.free_bytes, dict[bytes, list[Copy]]()
         for rank, copy in ranked:
-            if short_bytes <= 0 or (rank == NEVER and (chosen or not guarded_too)):
+            if short_bytes <= 0 or (rank == NEVER and (chosen or not anchors_too)):
                 break
             chosen.setdefault(copy.header.index, []).append(copy)
             short_bytes -= copy.header.chunks * RECORD_BYTES  # At most, since it may have chunks in common with others.
@@ -166,14 +175,17 @@ class Keeper:
             await self.holds.sync()
 
     def _ranked(self, files: Iterable[bytes]) -> Iterator[tuple[Rank, Copy]]:
-        """Their held versions. Without room, an anchor would take the guarded ones on the shelf with it."""
+        """Their versions that may give way. Without room, an anchor would take those on the shelf with it."""
         for index in files:
             card = self._archive.card(index)
             for rank, copy in self.holds.ranked(index):
-                yield NEVER if card and copy.header.id.startswith(card.anchor) else rank, copy
+                if not (card and copy.header.id.startswith(card.anchor)):
+                    yield rank, copy
+                elif not card.held_bytes:
+                    yield NEVER, copy
 
-    def _unguarded_bytes(self) -> int:
-        """The most that held versions can give before any guarded one has to."""
+    def _spare_bytes(self) -> int:
+        """The most that versions in rows can give before any anchor has to."""
         ranked = self._ranked(self.holds.stuck | self.holds.waiting)
         return sum(copy.header.chunks * RECORD_BYTES for rank, copy in ranked if rank < NEVER)
 

@@ -1,7 +1,7 @@
 """A server's history: its parts, wired together."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from tenfold.base.tasks import Supervisor, stop
@@ -21,8 +21,11 @@ from tenfold.store.store import DiskFullError
 
 
 class History:
-    def __init__(self, shares: Shares, membership: Membership, connections: Connections) -> None:
-        space = Space(shares, lambda: membership.roster)
+    def __init__(
+        self, shares: Shares, membership: Membership, connections: Connections, files_bytes: Callable[[bytes], int]
+    ) -> None:
+        space = Space(shares, lambda: membership.roster, files_bytes)
+        self.ceiling = space.ceiling
         self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
         self.reads = KeptReads(shares, membership, self.keeper.holds, self.mender.is_behind_with)
@@ -47,6 +50,7 @@ class History:
     async def close(self) -> None:
         await stop(self._tasks)
         await self.mender.close()
+        await self.ceiling.close()
 
     async def scrub(self, pay: Pay) -> None:
         size = 0

@@ -56,9 +56,9 @@ class Settler:
         if index in self._holds.stuck:
             needless = [*needless, *(copy for _, copy in self._holds.ranked(index)[: -MAX_STUCK_HOLDS // 2])]
         held = [
-            Held(copy, None if copy in needless or self._is_expired(copy, ending) else ending)
+            Held(copy, None if copy in needless else self._lasting(copy, ending, erased_below))
             for copy, ending in everything
-            if (index, copy.header.id) not in self._holds.settled and copy.header.sequence >= erased_below
+            if (index, copy.header.id) not in self._holds.settled
         ]
         if not kept.entries:
             wanted = [copy.share for copy, ending in held if ending]
@@ -93,13 +93,14 @@ class Settler:
         for share in sorted(kept_shares.union([stored.share] * bool(kept.entries)) - {seated}):
             self.on_surplus(index, share)
         self._holds.stuck.pop(index, None)
-        if staying:
-            self._holds.stuck[index] = needed_bytes
-        else:
-            self._space.settled(index)
         self._holds.settled |= {
             (index, copy.header.id): None for copy, _ in everything if copy.header.id not in staying
         }
+        if staying:
+            self._holds.stuck[index] = needed_bytes
+        else:
+            self._space.note_settled()
+        self._space.ceiling.recount(index, self._holds.for_nights(index), self._store.head(index))
         return current
 
     def _shelve_arrivals(self, kept: KeptList) -> None:
@@ -107,8 +108,13 @@ class Settler:
             times_us = self._holds.signed_times_us(kept.index).union(entry.kept.time_us for entry in kept.entries)
             kept.stored.arrivals = {time_us: at_s for time_us, at_s in arrivals.items() if time_us in times_us}
 
-    def _is_expired(self, copy: Copy, ending: Ending | None) -> bool:
-        return bool(ending and Kept.of(copy.header, *ending).expires_s <= sure_date_s(self._shares))
+    def _lasting(self, copy: Copy, ending: Ending | None, erased_below: int) -> Ending | None:
+        """None unless the version is still kept or held."""
+        if not ending:
+            return None
+        version, sure_s = Kept.of(copy.header, *ending), sure_date_s(self._shares)
+        is_named = bool(version.days) and version.sequence >= erased_below and version.expires_s > sure_s
+        return ending._replace(is_named=is_named) if is_named or ending.nights.ends_s > sure_s else None
 
     def _count_at_once(self, held: list[Held]) -> int:
         """The oldest that surely fit, and at least one that is kept. They leave room for the next."""
@@ -139,8 +145,10 @@ class Settler:
         base, lacking = current, NO_CHUNKS
         for done, (copy, ending) in enumerate(reversed(held)):
             self.left_to_settle[kept.index] = len(held) - done
-            ending = None if kept.find(copy.header.id) else ending
-            is_base = base and base.header.chunks and base.header.sequence >= copy.header.sequence
+            if ending and (entry := kept.find(copy.header.id)):
+                kept.hold(entry, ending.nights)
+                ending = None
+            is_base = base and base.header.chunks and base.header.version >= copy.header.version
             lost = await self._undo(kept, Held(copy, ending), base if is_base else None, lacking)
             base, lacking = (copy, lost) if ending else (base, lacking)
         kept.stored.anchor = current.header.id if current else b""

@@ -196,7 +196,7 @@ class View:
         return len(self._undo.tips) + len(self._known) + len(self._forks)
 
     async def records(self, first: int, count: int) -> tuple[bytes, bytes]:
-        """Closed records and their proof."""
+        """Records and their proof. They are closed if the version has history."""
         validate.check_spans([(first, count)], self.header.chunks)
         by_tip: dict[Node | None, list[Span]] = {}
         for at in range(first, first + count):
@@ -218,7 +218,8 @@ class View:
         )
         proof = b"".join((await self.hashes(around)).values())
         try:
-            validate.check_leaves(self.header, first, chunks.closed_leaves(records, self._share), proof)
+            leaves = validate.leaves_of(records, self._share, closed=bool(self.header.history))
+            validate.check_leaves(self.header, first, leaves, proof)
         except Refusal:
             raise damaged((first, count)) from None
         return records, proof

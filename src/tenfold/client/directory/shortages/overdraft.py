@@ -1,4 +1,4 @@
-"""Letting names change when the quota is full.
+"""Letting names change when the quota is full, or the ceiling on history is reached.
 
 A move needs a register, and perhaps another page in a directory. A member who is tidying up must not be refused those,
 so servers let a version that asks for it pass the quota by a little. It asks only after a refusal, because asking
@@ -27,7 +27,7 @@ async def overdrawing(save: Callable[[Sections], Awaitable[T]], may: May | None 
     try:
         return await save({Tag.OVERDRAFT: b""})
     except RefusedError as error:
-        if error.reason != Reason.OVER_QUOTA or (may and not may(error)):
+        if error.reason not in (Reason.OVER_QUOTA, Reason.HISTORY_FULL) or (may and not may(error)):
             raise
     return await save({Tag.OVERDRAFT: b"\1"})
 

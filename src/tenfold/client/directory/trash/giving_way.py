@@ -26,7 +26,7 @@ from tenfold.client.history.revision import NoSuchVersionError, Revision, Unlist
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
-from tenfold.protocol.file.keeping import DAY_S, is_a_day_old
+from tenfold.protocol.file.keeping import CLOCK_SLACK_S, DAY_S
 
 _WEIGHED_AT_ONCE = 64
 
@@ -140,7 +140,8 @@ class GivingWay:
             for cap in entry.caps:  # After a save by renaming, the name is as old as its pointer.
                 with suppress(NotFoundError):
                     versions = await session.file(cap).past.own()
-                    is_old = is_a_day_old(versions[0].time_us, now_s, now_s)  # Its maker's clock may have been fast.
+                    # Its maker's clock may have been fast.
+                    is_old = not now_s - DAY_S < versions[0].time_us // 10**6 <= now_s + CLOCK_SLACK_S
                     if versions[-1].header.history and (is_old or cap in await self._named_in(item, now_s - DAY_S)):
                         return entry.kind is Kind.FILE or await _had_names(versions, (now_s - DAY_S) * 10**6)
         return False

@@ -1,0 +1,243 @@
+"""Which saves are refused for the sake of what history has promised to keep: holds, and guarded versions.
+
+1. A member's files and what is promised stay under the ceiling, of one and a half quotas. A save that would pass it is
+   refused. Other history is not counted, since it gives way. A guarded version counts only as far as it is larger
+   than its file's holds, so that a second rewrite in a day is seldom refused.
+2. Deleting and cutting short always pass. They only move bytes from the files to the holds. But trash that gives way
+   to a save, by a deletion that keeps history, counts as a rewrite, since that save will take its room.
+3. A member who changes at most a sixteenth of the quota's worth of files each day is never refused. Eight such days
+   fill the half quota, so at a full quota they pass the ceiling a little: by what the shelf adds, and by a ninth day
+   for two hours after midnight.
+4. Directories, restores and saves that change only the header may add a MiB a day above the ceiling. So names can
+   still be removed, and history forgotten.
+5. Taking caps back copies a tree while the old one is held. Saves that the owner signs for that get one more quota.
+6. On more than ten servers the ceiling is audited as quotas are.
+
+A file's card says what is promised of it. Until the file is settled, that is estimated from the headers of its saves.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.deed import Pass, owner_of
+from tenfold.format.history import UNREFUSED
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.protocol.file import holding, keeping
+from tenfold.protocol.file.accounting import OVERDRAFT_BYTES, share_bytes
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, Copy, FileState
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.status_messages import Usage
+from tenfold.server.history.lists import SHELVED_RECORD_BYTES, whole_bytes
+from tenfold.server.limits.audit import Audits
+from tenfold.server.serving.shares import Shares
+from tenfold.store.archive import Card
+
+_DAILY_PART = 16
+_DAYS_HELD = holding.HOLD_DAYS + 1
+
+
+class _Cost(NamedTuple):
+    """What one save adds to what is promised of its file."""
+
+    held_bytes: int = 0
+    guarded_bytes: int = 0
+    exposed_bytes: int = 0
+    """As on a card, after the save."""
+    begins_hold: bool = False
+
+
+@dataclass(slots=True)
+class _Expected:
+    """What a file's saves have added since it was last settled."""
+
+    owner: bytes
+    held_bytes: int = 0
+    guarded_bytes: int = 0
+    exposed_bytes: int = 0
+    held: set[bytes] = field(default_factory=set)
+    """The ids of the versions whose holds it has counted."""
+
+
+class Ceiling:
+    """`files_bytes` is what the quota charges a member on this server."""
+
+    def __init__(self, shares: Shares, roster: Callable[[], Roster], files_bytes: Callable[[bytes], int]) -> None:
+        self._store, self._archive, self._peers = shares.store, shares.store.archive, shares.peers
+        self._files_bytes = files_bytes
+        self._audits = Audits(shares.peers, lambda owner: files_bytes(owner) + self.held_bytes(owner), roster, _counted)
+        self._expected: dict[bytes, _Expected] = {}
+        self._expected_held, self._expected_guarded = Counter[bytes](), Counter[bytes]()
+        self._changed: dict[int, Counter[bytes]] = {}
+        """By day and owner, the size of the files that had a version put on hold."""
+        self._newly_held: dict[int, Counter[bytes]] = {}
+        self._overdrawn: dict[int, Counter[bytes]] = {}
+
+    async def close(self) -> None:
+        await self._audits.close()
+
+    def held_bytes(self, owner: bytes) -> int:
+        account = self._archive.accounts.get(owner)
+        return (account.held_bytes if account else 0) + self._expected_held[owner]
+
+    def newly_held_bytes(self, owner: bytes) -> int:
+        """Today and yesterday."""
+        today = self._now_s // holding.DAY_S
+        return min(
+            self.held_bytes(owner), sum(sums[owner] for day, sums in self._newly_held.items() if day >= today - 1)
+        )
+
+    def _guarded_bytes(self, owner: bytes) -> int:
+        account = self._archive.accounts.get(owner)
+        return (account.guarded_bytes if account else 0) + self._expected_guarded[owner]
+
+    @property
+    def _now_s(self) -> int:
+        return self._peers.host.wall_us() // 10**6
+
+    # ---- Refusing ----
+
+    def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
+        base, owner = state.copies[-1] if state.copies else None, owner_of(header.deed)
+        is_giving_way = header.deleted and header.history and base and base.header.chunks
+        is_cut = header.deleted or (base and header.chunks < base.header.chunks and added_chunks <= 1)
+        if is_cut and not is_giving_way:
+            return
+        cost = self._cost(base, header, added_chunks, holding.day_of(header, self._now_s)) if base else _Cost()
+        held, guarded = self.held_bytes(owner.key), self._guarded_bytes(owner.key) + cost.guarded_bytes
+        if _tidies(header):
+            guarded = 0
+        if not (cost.held_bytes or (not is_cut and (held or guarded))):
+            return
+        growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        if base and owner_of(base.header.deed).key == owner.key:
+            growth = max(0, header.chunks - base.header.chunks) * RECORD_BYTES
+        quota, files = self._quota_bytes(owner), self._files_bytes(owner.key)
+        if not (base or _tidies(header)) and files + growth > quota:
+            return  # The quota refuses it. Trash may then give way, and today's is not held.
+        growth = min(growth, max(0, quota - files))
+        total, ceiling = min(files, quota) + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
+        if total <= ceiling and self._fits_the_grid(owner.key, growth + cost.held_bytes + guarded, ceiling):
+            return
+        changed = _worth(base.header) if base and cost.begins_hold else 0
+        if not (
+            self._is_light(owner.key, quota, changed, guarded)
+            or (total <= ceiling + quota and holding.takes_back(header))
+            or ((_tidies(header) or not (added_chunks or is_cut)) and self._overdraw(owner.key, growth, cost, state))
+        ):
+            raise Refusal(Reason.HISTORY_FULL, "the owner's files and held versions would pass one and a half quotas")
+
+    def _quota_bytes(self, owner: Pass) -> int:
+        return share_bytes(self._peers.groups.book.quota_of(owner.key, owner.quota_bytes))
+
+    def _fits_the_grid(self, owner: bytes, added_bytes: int, ceiling_bytes: int) -> bool:
+        """Rule 6."""
+        try:
+            self._audits.check(owner, added_bytes, ceiling_bytes)
+        except Refusal as refusal:
+            if refusal.reason != Reason.OVER_QUOTA:
+                raise
+            return False
+        return True
+
+    def _is_light(self, owner: bytes, quota_bytes: int, changed_bytes: int, guarded_bytes: int) -> bool:
+        """Rule 3. A restart forgets the days' sums, so the holds are bounded too."""
+        daily_bytes = quota_bytes * self._audits.fair_part / _DAILY_PART * 9 / 8 + 2 * FILE_OVERHEAD_BYTES
+        today = self._today(self._changed)[owner] + changed_bytes
+        most = max(today, guarded_bytes, *(sums[owner] for sums in self._changed.values()))
+        return most <= daily_bytes and self.held_bytes(owner) + changed_bytes <= (_DAYS_HELD + 1) * daily_bytes
+
+    def _overdraw(self, owner: bytes, growth: int, cost: _Cost, state: FileState) -> bool:
+        """Rule 4. Each unconfirmed version may be held after the next midnight."""
+        size = growth + cost.held_bytes + FILE_OVERHEAD_BYTES * (len(state.copies) > 1)
+        overdrawn = self._today(self._overdrawn)
+        if fits := overdrawn[owner] + size <= share_bytes(OVERDRAFT_BYTES):
+            overdrawn[owner] += size
+        return fits
+
+    def _today(self, by_day: dict[int, Counter[bytes]]) -> Counter[bytes]:
+        if (today := self._now_s // holding.DAY_S) not in by_day:
+            for day in [day for day in by_day if not 0 < today - day < _DAYS_HELD]:
+                del by_day[day]
+            by_day[today] = Counter()
+        return by_day[today]
+
+    # ---- Counting ----
+
+    def _cost(self, base: Copy, header: Header, added_chunks: int, day: int) -> _Cost:
+        """A held or guarded version takes over the chunks that it shares with those that are replaced after it."""
+        index, whole = header.index, whole_bytes(base.header.chunks)
+        card, expected = self._archive.card(index) or Card(index, 0), self._expected.get(index)
+        displaced = keeping.displaced_chunks(base.header, header, added_chunks) * SHELVED_RECORD_BYTES
+        exposed = expected.exposed_bytes if expected else card.exposed_bytes
+        if holding.is_held(base, header, day) and not (expected and base.header.id in expected.held):
+            held = displaced + FILE_OVERHEAD_BYTES
+            return _Cost(held, 0, whole - held, begins_hold=True)
+        held, guarded = min(displaced, exposed), card.guarded_bytes + (expected.guarded_bytes if expected else 0)
+        is_guarded = guarded or (header.history and base.header.id.startswith(header.history.kept))
+        if not (is_guarded and keeping.is_rewrite(base.header, header, added_chunks)):
+            return _Cost(held, 0, exposed - held)
+        promised = guarded + held + card.held_bytes + (expected.held_bytes if expected else 0)
+        return _Cost(held, max(0, min(displaced + FILE_OVERHEAD_BYTES, whole - promised)), exposed - held)
+
+    def note_arrival(self, base: Copy, copy: Copy) -> None:
+        """A version is charged as it comes. Otherwise any number could pass before the first is called saved."""
+        cost = self._cost(base, copy.header, copy.added_chunks, copy.day)
+        self._expect(base.header, cost, is_new=True)
+
+    def note_hold(self, copy: Copy, state: FileState, *, is_new: bool = True) -> None:
+        """The hold may not have been foreseen, as when only the notice came after midnight."""
+        expected = self._expected.get(copy.header.index)
+        if not (expected and copy.header.id in expected.held):
+            whole = held = whole_bytes(copy.header.chunks)
+            if child := next((one for one in state.copies if one.header.parent == copy.header.id), None):
+                displaced = keeping.displaced_chunks(copy.header, child.header, child.added_chunks)
+                held = whole_bytes(displaced)
+            self._expect(copy.header, _Cost(held, 0, whole - held, begins_hold=True), is_new=is_new)
+
+    def _expect(self, base: Header, cost: _Cost, *, is_new: bool) -> None:
+        if not (cost.held_bytes or cost.guarded_bytes):
+            return
+        expected = self._expected.setdefault(base.index, _Expected(owner_of(base.deed).key))
+        expected.held_bytes += cost.held_bytes
+        expected.guarded_bytes += cost.guarded_bytes
+        expected.exposed_bytes = cost.exposed_bytes
+        self._expected_held[expected.owner] += cost.held_bytes
+        self._expected_guarded[expected.owner] += cost.guarded_bytes
+        self._today(self._newly_held)[expected.owner] += cost.held_bytes * is_new
+        if cost.begins_hold:
+            expected.held.add(base.id)
+            self._today(self._changed)[expected.owner] += _worth(base) * is_new
+
+    def expects(self, index: bytes) -> bool:
+        return index in self._expected
+
+    def recount(self, index: bytes, held: Sequence[Copy], state: FileState) -> None:
+        """The file's card now has all but these `held` copies, and what its unconfirmed versions will displace."""
+        if expected := self._expected.pop(index, None):
+            self._expected_held[expected.owner] -= expected.held_bytes
+            self._expected_guarded[expected.owner] -= expected.guarded_bytes
+        for copy in held:
+            self.note_hold(copy, state, is_new=False)
+        for base, copy in pairwise(state.copies):
+            if base.share == copy.share:
+                self._expect(base.header, self._cost(base, copy.header, copy.added_chunks, copy.day), is_new=False)
+
+
+def _counted(usage: Usage) -> list[int]:
+    return [sum(usage.used_bytes[:1]) + sum(usage.held_bytes[:1])]
+
+
+def _tidies(header: Header) -> bool:
+    """Whether it is of a directory, or serves a move or a restore."""
+    return Tag.OVERDRAFT in header.tags or bool(header.history and header.history.flags & UNREFUSED)
+
+
+def _worth(header: Header) -> int:
+    """For rule 3, which is about files. Each save by renaming also changes a directory."""
+    return 0 if _tidies(header) else whole_bytes(header.chunks)

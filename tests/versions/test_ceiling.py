@@ -1,0 +1,155 @@
+"""Files, history and holds stay under one and a half quotas, and plain use is never refused for that."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from tenfold.client.api.grid import Grid
+from tenfold.errors import RefusedError
+from tenfold.protocol.wire.messages import Announce
+from tests.versions.helpers import contents, later, on_device, settled
+from tests.versions.holding import QUOTA, held, limit, reviewed
+
+CEILING = QUOTA * 3 // 2
+TENTH = 94_000
+"""A file that takes a tenth of the quota, with its header."""
+
+
+async def total(grid):
+    usage = await grid.usage()
+    return usage.used_bytes + usage.history_bytes
+
+
+async def home(world, grid, count, size=TENTH, quota=QUOTA):
+    """A day old."""
+    await limit(world, grid, quota)
+    grid = Grid(grid.peers, None, b"secret")
+    await grid.aliases.create("home")
+    root, texts = grid.path("home:"), {str(number): world.random.randbytes(size) for number in range(count)}
+    for name, text in texts.items():
+        await (root / name).create(text)
+    await later(world, 1, reviewed=False)
+    return root, texts
+
+
+async def in_place(path, data):
+    await path.put(data)
+
+
+async def by_renaming(path, data):
+    await (path.parent / "tmp").put(data)
+    await (path.parent / "tmp").rename(path)
+
+
+async def in_steps(path, data):
+    """Each is a small edit, and the first costs one chunk."""
+    file = await path.open()
+    await file.write(0, data[:1])
+    await settled()
+    for at in range(0, len(data), 20_000):
+        await file.write(at, data[at : at + 20_000])
+
+
+async def by_deleting(path, data):
+    if await path.find():
+        await path.remove(final=True)
+    await path.create(data)
+
+
+async def flood(world, root, names, save=in_place, size=TENTH):
+    """Returns how many saves were refused."""
+    refused = 0
+    for name in names:
+        try:
+            await save(root / name, world.random.randbytes(size))
+        except RefusedError:
+            refused += 1
+    return refused
+
+
+@pytest.mark.parametrize("save", [in_place, by_renaming, in_steps, by_deleting])
+@on_device(converges=False)
+async def test_rewriting_all_files_every_day_stays_under_the_ceiling(world, grid, save):
+    root, texts = await home(world, grid, 8)
+    for _ in range(3):
+        assert await flood(world, root, texts, save)
+        await settled()
+        await settled()
+        assert CEILING * 0.85 < await total(grid) <= CEILING * 1.06  # Each refusal is settled by a save of a header.
+        await later(world, 1, reviewed=False)
+
+
+@on_device(converges=False)
+async def test_daily_saves_by_renaming_stay_under_the_ceiling(world, grid):
+    root, _ = await home(world, grid, 1, 400_000)
+    refusals = []
+    for _ in range(5):
+        refusals.append(await flood(world, root, "0", by_renaming, 400_000))
+        await reviewed(world)
+        assert await total(grid) <= CEILING
+        await later(world, 1, reviewed=False)
+    assert refusals == [0, 0, 1, 1, 1]
+
+
+@on_device(converges=False)
+async def test_versions_that_are_called_saved_only_later_are_charged_as_they_come(world, grid):
+    root, texts = await home(world, grid, 9)
+    files, notices = [await (root / name).open() for name in texts], world.hold(Announce)
+    for file in files:
+        with suppress(Exception):
+            await asyncio.wait_for(file.replace(world.random.randbytes(TENTH)), 5)
+    notices.release()
+    await reviewed(world)
+    assert CEILING * 0.85 < await total(grid) <= CEILING
+
+
+@on_device()
+async def test_history_uses_unused_quota_and_gives_way_as_files_grow(world, grid):
+    await limit(world, grid)
+    file = await grid.create(b"")
+    for _ in range(13):
+        await file.replace(world.random.randbytes(TENTH))
+    await settled()
+    assert len(await contents(file)) >= 13
+    await grid.create(world.random.randbytes(800_000))
+    await settled()
+    assert CEILING * 0.9 < await total(grid) <= CEILING
+
+
+@on_device(converges=False)
+async def test_deleting_frees_half_a_quota_at_once_and_the_keeper_can_lend_more(world, grid):
+    await limit(world, grid)
+    file = await grid.create(text := world.random.randbytes(940_000))
+    await later(world, 1, reviewed=False)
+    await file.delete()
+    await grid.create(world.random.randbytes(490_000))
+    with pytest.raises(RefusedError, match=r"history is full.*tenfold coop quota.*eight days"):
+        await grid.create(world.random.randbytes(400_000))
+    await limit(world, grid, QUOTA * 4 // 3)
+    await grid.create(world.random.randbytes(400_000))
+    assert await held(grid, file) == [text]
+
+
+@on_device(converges=False)
+async def test_saves_pass_again_once_the_holds_have_ended(world, grid):
+    root, texts = await home(world, grid, 9)
+    assert await flood(world, root, texts)
+    await later(world, 8, reviewed=False)
+    await reviewed(world)
+    assert not await flood(world, root, list(texts)[-4:])
+
+
+@on_device(converges=False)
+async def test_names_can_be_removed_and_history_forgotten_at_the_ceiling(world, grid):
+    root, texts = await home(world, grid, 9)
+    await flood(world, root, texts)
+    with pytest.raises(RefusedError):
+        for number in range(100):
+            await (root / f"small {number}").create(world.random.randbytes(4000))
+    await later(world, 1, reviewed=False)
+    await (root / "0").remove()
+    await (root / "1").remove(final=True)
+    await (root / "2").rename(root / "two")
+    await root.forget_history()
+    assert {"0", "1", "2"}.isdisjoint(entry.name for entry in await root.entries())
