@@ -308,7 +308,6 @@ def test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew(coop):
     tenfold("rekey", code, "--no-unshare", "--home", homes["Late"])
     assert put(homes["Late"]) == 0 and "2 GB" in tenfold("usage", "--home", homes["Sam"]).text
     code = coop.run("code", "Idle", "--anew", folder=backup).text
-    coop.publish(folder=backup)
     assert put(coop.join("idle", code, "--anew")) == 0
 
 

@@ -16,7 +16,7 @@ from tests.simulation.world import identity, simulated
 def test_a_former_keeper_cannot_name_another_as_an_appender(monkeypatch):
     def sign_as(module, member, badge):
         credit = functools.partial(make_credit, member, badge)
-        monkeypatch.setattr(f"tenfold.client.write.{module}.make_credit", lambda _, __, *rest: credit(*rest))
+        monkeypatch.setattr(f"tenfold.client.write.{module}.credit_by", lambda _, __, *rest: credit(*rest))
 
     @simulated(packets=True, converges=False)
     async def play(world):
@@ -37,5 +37,5 @@ def test_a_former_keeper_cannot_name_another_as_an_appender(monkeypatch):
     shown = set()
     play()
     assert "new" in shown
-    if forged := [author for author in shown if "victim" in author.replace("victim (unverified)", "")]:
+    if forged := [author for author in shown if "victim" in author]:
         pytest.fail(f"history shows {forged}")

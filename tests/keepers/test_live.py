@@ -273,3 +273,13 @@ def test_a_lost_server_is_recalled_after_a_succession_and_status_says_what_one_n
     tenfold("server", "rekey", coop.keeper / "invitations/server-0.txt", "--dir", grid.settings_folder(0))
     grid.start(0)
     wait_for(lambda: re.search(r"server-0 +le(aving|ft)", grid.cli("status", code=None).text))
+
+
+def test_history_names_an_inherited_member_after_a_succession(coop):
+    zoe = coop.join("zoe", coop.run("invite", "Zoë").text)
+    coop.name_trustees()
+    coop.enrol(coop.grid.home, zoe)
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen"))
+    wait_for(lambda: tenfold("put", "-", "--home", zoe) and (zoe / "listing.json").exists())
+    cap = tenfold("put", "-", "--home", zoe, stdin=b"minutes").text
+    assert "Zoë" in coop.grid.cli("history", cap).text

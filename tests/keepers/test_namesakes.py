@@ -187,16 +187,34 @@ def test_a_member_whom_another_copy_has_invited_anew_is_rekeyed(coop, new_id):
     assert new_id in opened().roster.device_keys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the other copy's list has that id")
-def test_such_a_member_gets_the_quota_although_that_copy_has_signed_nothing(coop, new_id):
+def test_a_member_whom_another_copy_has_invited_anew_gets_the_quota_before_this_one_has_caught_up(coop, new_id):
     coop("quota", "Sam", "2 GB")
     assert opened().book.quota_of(new_id, 0) == 2 * 10**9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list keeps one id for each member")
 def test_that_copy_revokes_the_old_id_too_once_this_one_has_let_it_in(coop, new_id):
     with Cooperative.open(Path("cooperative")) as keeper:
         keeper.rekey("Sam")
     coop("catch-up", "cooperative/roster", "--dir", "lost")
     coop("revoke", "Sam", "--dir", "lost")
     assert opened("lost").roster.barred == {new_id, keeper.member("Sam").key}
+
+
+def test_a_copy_that_has_invited_a_member_anew_revokes_the_old_id_too(coop, new_id):
+    coop("revoke", "Sam", "--dir", "lost")
+    assert opened("lost").roster.barred == {new_id, signer(0).key}
+    coop("reinstate", "Sam", "--dir", "lost")
+    assert opened("lost").roster.barred == {signer(0).key}
+
+
+def test_a_backup_that_has_rekeyed_a_member_learns_that_they_were_invited_anew(coop):
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper._keep_members([Member("Sam", signer(0).key, 10**9, inherited=True)])
+    coop("code", "Sam", "--anew", "--dir", shutil.copytree("cooperative", "lost"))
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper.rekey("Sam")
+    said = coop("catch-up", "lost/roster")
+    assert "invited Sam anew" in said and "reinstate" not in said
+    keys, roster = opened().member_invitation("Sam").keys, opened().roster
+    assert keys.identity().key == opened("lost").member("Sam").key and roster.barred == {signer(0).key}
+    roster.check_admitted(keys.identity().admission, keys.identity().device.key)

@@ -246,9 +246,13 @@ async def test_a_member_can_enrol_only_a_few_keys(world):
     assert (await ask(device, world.roster.servers[0], Enrol(bytes(32), b""))).reason == Reason.TOO_LARGE
 
 
-async def saved_as(device, monkeypatch, member, badge):
-    forge = functools.partial(make_credit, member, badge)
-    monkeypatch.setattr("tenfold.client.write.author.make_credit", lambda _, __, *rest: forge(*rest))
+async def saved_as(device, monkeypatch, member, badge, key=b""):
+    forge = functools.partial(make_credit, member, badge, member_key=key)
+    monkeypatch.setattr("tenfold.client.write.author.credit_by", lambda _, __, *rest: forge(*rest))
+    return await author_of_a_new_file(device)
+
+
+async def author_of_a_new_file(device):
     [revision] = await device.run(device.grid.file((await device.create(b"text")).cap).history())
     return revision.author, [author.key for author in revision.authors]
 
@@ -268,17 +272,48 @@ async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypat
         device = world.device()
         shown = make_badge(world.keeper, victim.key, "victim")
     name, proved = await saved_as(device, monkeypatch, victim.signer, shown)
-    assert name.endswith(" (unverified)")
+    assert name == "unknown"
     assert not proved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reader cannot tell when a version was signed")
 @simulated(packets=True, converges=False)
 async def test_a_version_that_a_former_keeper_has_forged_does_not_show_its_victims_name(world, monkeypatch):
     device, _ = await prepare(world)
     await take_over(world, world.roster)
     victim = identity("victim", Role.MEMBER)
     assert "victim" not in (await saved_as(device, monkeypatch, victim.signer, victim.badge))[0]
+
+
+@simulated(packets=True, converges=False)
+async def test_an_inherited_member_is_still_named_and_nobody_else_can_use_their_proof(world, monkeypatch):
+    device, _ = await prepare(world)
+    await enrol(world.device("mallory"))
+    await take_over(world, world.roster)
+    await enrol(mallory := world.device("mallory"))
+    await enrol(device := world.device())
+    member, thief = device.grid.peers.identity, mallory.grid.peers.identity
+    assert await author_of_a_new_file(device) == ("member", [member.key])
+    renamed = thief.listing.replace(b"mallory", b"member\0")
+    for signing, listing, key in [
+        (member.signer, member.listing, member.key),
+        (thief.own, member.listing, member.key),
+        (thief.own, thief.listing, member.key),
+        (thief.own, renamed, thief.key),
+        (thief.signer, make_badge(COOPERATIVE, thief.key, "member"), thief.key),
+    ]:
+        assert await saved_as(mallory, monkeypatch, signing, listing, key) == ("unknown", [])
+
+
+@simulated(packets=True, converges=False)
+async def test_a_member_whom_the_successor_has_rekeyed_is_named(world):
+    await prepare(world)
+    await take_over(world, world.roster)
+    late, device_key = identity("late", Role.MEMBER), signer("device")
+    world.amend(device_keys={late.key: device_key.key})
+    admission = Pass.issue(world.keeper, Role.MEMBER, late.key, 1 << 40)
+    badge = make_badge(world.keeper, late.key, "Lee")
+    device = device_of(world, replace(late, admission=admission, badge=badge, device=device_key))
+    assert await author_of_a_new_file(device) == ("Lee", [late.key])
 
 
 @simulated(packets=True)

@@ -73,6 +73,7 @@ class Heir:
             in_views=frozenset(key for answer in self._answers.values() for key in answer.in_views),
             bits=self.bits,
             left=frozenset(key for key, answer in self._answers.items() if answer.has_left),
+            keepers=roster.keepers,
         )
 
     @property

@@ -322,14 +322,10 @@ async def _refuse_owners(cooperative: Cooperative, members: list[Member]) -> Non
 
 
 def _invite_anew(cooperative: Cooperative, names: list[str]) -> None:
-    before = [*map(cooperative.member, names)]
     with redirect_stdout(sys.stderr):
         if names and cooperative.invite_anew(names):
             say_signed(cooperative)
-        elif before != [*map(cooperative.member, names)]:
-            print(
-                "A new code opens no earlier files. Whoever has some needs 'tenfold coop rekey NAME --id ID' instead."
-            )
+            print("A new code opens no earlier files. Whoever has some needs 'tenfold coop rekey NAME --id ID'.")
         elif names:  # An earlier run may have been cut off.
             print("No new id was needed. An old one is shut out only once this folder's roster has been published.")
 
@@ -496,12 +492,14 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         rekeyed = cooperative.catch_up(grid, raw, own_quotas=arguments.own_quotas)
     names = {key: member.name for member in cooperative.members.all for key in cooperative.possible_ids(member)}
     roster = cooperative.roster
-    for member, quota_bytes in quotas.items():
+    for before, quota_bytes in quotas.items():
+        if (member := cooperative.member(before.name)).key != before.key:
+            print(f"The other copy has invited {member.name} anew. 'tenfold coop code' prints the code that now works.")
         if quota_bytes != (new_bytes := cooperative.quota_of(member)):
             print(f"The quota of {member.name} is the servers': {show_size(new_bytes)}.")
     for key in sorted((own.barred - roster.barred) - roster.by_key.keys()):
         print(f"The other copy has reinstated {names.get(key, key.hex())}. If they should stay out, revoke them again.")
-    for key in sorted((roster.barred - (own.barred & grid.barred)) - roster.by_key.keys()):
+    for key in sorted((roster.barred - (own.barred & grid.barred)) - {*roster.by_key, *cooperative.ids.replaced()}):
         print(f"Only one copy had revoked {names.get(key, key.hex())}, who is shut out unless you reinstate them.")
     for server in own.servers:
         if _server_row(roster, roster.by_key[server.key]) != _server_row(own, server):

@@ -30,6 +30,7 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.enrolment import Inherited
 from tenfold.protocol.membership.handicaps import CLOSED, marked
 from tenfold.protocol.membership.keepers import Succession, Successions, Trustee, first_serial, leads_on
+from tenfold.protocol.membership.member_ids import FormerId, MemberIds
 from tenfold.protocol.membership.merging import merged, noting_repeats, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, SECTION, QuotaList
@@ -75,6 +76,7 @@ class Cooperative:
         self.roster_raw = raw
         self.members = Members(members)
         self.book = read_book(path, roster, raw)
+        self.ids = MemberIds(roster)
         self._signer = signer
 
     @classmethod
@@ -259,16 +261,19 @@ class Cooperative:
 
     def new_ids(self, members: Sequence[Member]) -> dict[Member, bytes]:
         """For those of them whom a former keeper invited, and who are not revoked."""
-        ids = {one: Signer(self._seed(Role.MEMBER, one.name)).key for one in members}
+        ids = {one: self._new_id(one) for one in members}
         return {one: key for one, key in ids.items() if key != one.key and one.key not in self.roster.barred}
 
     def possible_ids(self, member: Member) -> list[bytes]:
-        """Another copy of the folder may have invited them anew, which changes only its own list of members."""
-        anew = Signer(self._seed(Role.MEMBER, member.name)).key
-        return [member.key] if self.members.find(anew.hex()) else [member.key, anew]
+        """The listed one first. Another copy of the folder may have let them in by the other."""
+        anew = self._new_id(member)
+        if anew != member.key:
+            return [member.key] if self.members.find(anew.hex()) else [member.key, anew]
+        former = self.ids.former(anew)
+        return [anew, former.key] if former else [anew]
 
     def invite_anew(self, names: Sequence[str]) -> bool:
-        """Gives those whom a former keeper invited new ids, which own no files. Whether it revoked any old one."""
+        """Gives those whom a former keeper invited new ids, which own no files. Whether any got one."""
         ids = self.new_ids([*map(self.member, names)])
         for one, key in ids.items():
             self.check_not_revoked(replace(one, key=key))
@@ -277,13 +282,12 @@ class Cooperative:
             raise BadInputError(
                 f"this would shut out the devices of {admitted[0]!r}; if you mean that, name them alone"
             )
-        if admitted:
-            quotas = {key: self.quota_of(one) for one, key in ids.items()}  # They tell other copies of the new id.
-            self._issue(shut_out=[self.member(name).key for name in admitted], quotas=self.roster.quotas | quotas)
-        self._keep_members(
-            [Member(one.name, ids[one], self.quota_of(one)) if one in ids else one for one in self.members.all]
-        )
-        return bool(admitted)
+        if ids:
+            sections = self._noting_ids(self.roster.sections, ids, are_replaced=True)
+            self._issue(shut_out=[self.member(name).key for name in admitted], sections=sections)
+            self._follow_new_ids()
+            self._keep_members(self.members.all)
+        return bool(ids)
 
     def adopt(self, member: Member) -> Member:
         """The member of that id. It lists one whom a former keeper invited, and of whom nobody had told."""
@@ -306,7 +310,7 @@ class Cooperative:
         for key in self.possible_ids(member):
             device_keys[key] = Signer(self._device_seed(key, serial)).key
             sections |= self._noting_former(key, serial, self.roster)
-        self._issue(device_keys=device_keys, sections=sections)
+        self._issue(device_keys=device_keys, sections=self._noting_ids(sections, [member]))
 
     def quota_of(self, member: Member) -> int:
         return self.book.quota_of(member.key, member.quota_bytes)
@@ -321,7 +325,9 @@ class Cooperative:
 
     def set_quotas(self, quotas: Mapping[Member, int], **changes: Any) -> None:
         """Files keep the pass that they were made with, so the roster or its list overrides it."""
-        self._issue(quotas=self.roster.quotas | {member.key: size for member, size in quotas.items()}, **changes)
+        has_room = len(self.book.quotas.by_id) + 2 * len(quotas) <= MAX_QUOTAS
+        by_id = {key: size for one, size in quotas.items() for key in self.possible_ids(one)[: 1 + has_room]}
+        self._issue(quotas=self.roster.quotas | by_id, **changes)
 
     def raise_quotas(self, least_bytes: int) -> int:
         """For everyone who has less, and for those yet to be invited. Returns how many members had less."""
@@ -339,7 +345,7 @@ class Cooperative:
 
     def reinstate(self, name: str) -> None:
         """Undoes a member's revocation."""
-        ids = self.possible_ids(member := self.member(name))
+        ids = {*self.possible_ids(member := self.member(name))} - self.ids.replaced()
         if self.roster.barred.isdisjoint(ids):
             raise BadInputError(f"{member.name!r} is not revoked")
         quotas = self.roster.quotas | ({member.key: self.quota_of(member)} if self.roster.term else {})
@@ -374,6 +380,7 @@ class Cooperative:
             )
         if grid.continues(own) and theirs.quotas.belongs_to(grid):
             self._keep_roster(grid, theirs.file())
+            self._follow_new_ids()
             return []
         device_keys, former, rekeyed, parted = {}, dict[str, bytes](), [], parted_at(own, grid)
         for member in own.device_keys | grid.device_keys:
@@ -389,22 +396,34 @@ class Cooperative:
         _check_enough(both.servers)
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
         servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
-        both = replace(both, servers=tuple(servers), sections=both.sections | former)
+        both = replace(both, servers=tuple(servers), sections=MemberIds(own, grid).put_in(both.sections | former))
         if usual := max(one.sections.get(_USUAL_QUOTA, b"") for one in (own, grid)):  # It only ever rises.
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)), (own, grid))
+        self._follow_new_ids()
         return [*rekeyed, *twice]
 
     def _follow_new_ids(self) -> None:
-        """A copy of the folder that invites a member anew, or reinstates them, signs a quota for the id it lists."""
+        """Lists those whom the roster shows to have been invited anew by their new ids."""
 
         def followed(member: Member) -> Member:
-            key = self.possible_ids(member)[-1] if member.key in self.roster.barred else member.key
-            quota_bytes = self.book.quota_of(key, -1)
-            return member if key == member.key or quota_bytes < 0 else Member(member.name, key, quota_bytes)
+            former = self.ids.former(key := self._new_id(member))
+            return Member(member.name, key, self.quota_of(member)) if former == (member.key, True) else member
 
-        if self.roster.term:
-            self.members = Members(map(followed, self.members.all))
+        if replaced := self.ids.replaced():
+            self.members = Members(followed(one) if one.key in replaced else one for one in self.members.all)
+
+    def _new_id(self, member: Member) -> bytes:
+        return Signer(self._seed(Role.MEMBER, member.name)).key
+
+    def _noting_ids(
+        self, sections: Mapping[str, bytes], members: Iterable[Member], *, are_replaced: bool = False
+    ) -> dict[str, bytes]:
+        ids = MemberIds(self.roster)
+        for member in members:
+            if (new_id := self._new_id(member)) != member.key:
+                ids.note(new_id, FormerId(member.key, are_replaced))
+        return ids.put_in(sections)
 
     def _inherited_path(self, digest: bytes) -> Path:
         return self.path / f"{INHERITED_FILE}-{digest[:8].hex()}"
@@ -520,7 +539,7 @@ class Cooperative:
             for path in sorted(folder.glob("roster-*"))[:-EARLIER_ROSTERS]:
                 path.unlink()
         write_private(self.path / ROSTER_FILE, raw)
-        self.roster, self.roster_raw = roster, raw
+        self.roster, self.roster_raw, self.ids = roster, raw, MemberIds(roster)
         self.book, moves = AddressBook(roster, raw), self.book.moves
         self.book.take_moves(moves.values())
 

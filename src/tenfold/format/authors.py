@@ -37,8 +37,12 @@ class Member(NamedTuple):
 
 
 def make_badge(cooperative: Signer, member_key: bytes, name: str) -> bytes:
-    text = name.encode()[:MAX_NAME_BYTES].decode(errors="ignore").encode()
-    return cooperative.sign("badge", member_key + text) + text + bytes(-len(text) % _NAME_STEP_BYTES)
+    name = name.encode()[:MAX_NAME_BYTES].decode(errors="ignore")
+    return cooperative.sign("badge", member_key + name.encode()) + padded(name)
+
+
+def padded(name: str) -> bytes:
+    return name.encode() + bytes(-len(name.encode()) % _NAME_STEP_BYTES)
 
 
 def name_in(badge: bytes) -> str:
@@ -49,14 +53,22 @@ def is_badge(badge: bytes, member_key: bytes, *keepers: bytes) -> bool:
     return is_signed(keepers, "badge", member_key + name_in(badge).encode(), badge[:SIGNATURE_BYTES])
 
 
-def make_credit(member: Signer, badge: bytes, read_key: bytes, digest: bytes) -> bytes:
-    """No two members may seal the same digest, so it must cover something that this one drew at random."""
-    return _veil(member.key + member.sign("credit", digest) + badge, read_key, digest)
+def make_credit(signer: Signer, badge: bytes, read_key: bytes, digest: bytes, member_key: bytes = b"") -> bytes:
+    """No two members may seal the same digest, so it must cover something that this one drew at random.
+
+    The member's key is the signer's, unless another is given: see `protocol/membership/credits.py`.
+    """
+    return _veil((member_key or signer.key) + signer.sign("credit", digest) + badge, read_key, digest)
+
+
+def opened(credit: bytes, read_key: bytes, digest: bytes) -> tuple[bytes, bytes, bytes]:
+    """Its member's key, signature and badge, unchecked."""
+    plain = _veil(credit, read_key, digest)
+    return plain[:KEY_BYTES], plain[KEY_BYTES:_BADGE_AT], plain[_BADGE_AT:]
 
 
 def credited(credit: bytes, read_key: bytes, digest: bytes, *keepers: bytes) -> Member | None:
-    plain = _veil(credit, read_key, digest)
-    key, signature, badge = plain[:KEY_BYTES], plain[KEY_BYTES:_BADGE_AT], plain[_BADGE_AT:]
+    key, signature, badge = opened(credit, read_key, digest)
     is_true = is_signed([key], "credit", digest, signature) and (not badge or is_badge(badge, key, *keepers))
     return Member(key, name_in(badge)) if is_true else None
 
@@ -90,8 +102,7 @@ def _veil(data: bytes, read_key: bytes, digest: bytes) -> bytes:
 
 def appenders_section(members: Iterable[str], read_key: bytes, nonce: bytes) -> bytes:
     """Those whose appends an author has combined. Their credits would not fit, so the author vouches for the names."""
-    names = "\0".join(members).encode()
-    return nonce + _veil(names + bytes(-len(names) % _NAME_STEP_BYTES), read_key, nonce)
+    return nonce + _veil(padded("\0".join(members)), read_key, nonce)
 
 
 def appenders_of(header: Header, read_key: bytes) -> list[str]:

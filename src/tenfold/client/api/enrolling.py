@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from tenfold.client.api.listing import Listing
 from tenfold.config.records import read_record, write_record
 from tenfold.errors import BadInputError
 from tenfold.peers.peers import Peers
@@ -32,14 +33,17 @@ class Enrolling:
         self._task: asyncio.Task[None] | None = None
         self._rests = asyncio.Event()
         self._done: _Enrolled | None = None
+        self._listing = Listing(peers, folder)
 
     def check(self) -> None:
         """Call it at the start, and with every new roster."""
+        self._listing.check()
         if (not self._task or self._task.done()) and self._lacking():
             self._rests.clear()
             self._task = self._peers.groups.spawn(self._run())
 
     async def close(self) -> None:
+        await self._listing.close()
         if self._task and not self._task.done():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._rests.wait(), CLOSING_S)

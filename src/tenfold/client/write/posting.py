@@ -20,7 +20,6 @@ from tenfold.client.write.line import Batch
 from tenfold.client.write.once import Landed
 from tenfold.client.write.spool import Spool
 from tenfold.errors import OutcomeUnknownError
-from tenfold.format.authors import make_credit
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import SESSION_BYTES, Header
@@ -31,6 +30,7 @@ from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Appended, Offer
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.saving import Session
+from tenfold.protocol.membership.credits import credit_by
 from tenfold.protocol.wire.mailbox_messages import HELD_S, Post, Posted
 from tenfold.protocol.wire.messages import Refused
 
@@ -168,7 +168,7 @@ class Posting:
         marks = offers.least_mark(base, self._host.wall_us()), *(offer.mark for offer in self._offers.values())
         tag, mark = random.randbytes(SESSION_BYTES), max(marks) + random.randrange(offers.MARKS)
         offer = Offer(tag, mark, tuple(self._session.tags), tuple(self._lines))
-        credit = make_credit(identity.signer, identity.badge, finder.read_key, offer.digest(base))
+        credit = credit_by(identity, finder.peers.groups.roster, finder.read_key, offer.digest(base))
         self._batch.attempts.open.append((base.sequence, mark))
         return self._offers.setdefault(base, replace(offer, credit=credit))
 

@@ -8,19 +8,21 @@ secret that they made on joining.
 2. The successor asks all servers. An enrolment counts if four registrars had it before the key was stolen, so three
    liars can neither invent nor backdate one. Of several, the last counts: the member has joined anew.
 3. The successor's roster names the list of these *inherited* members, which every server keeps. A former keeper's pass
-   then admits only a member on that list, who signs with the own key.
+   then admits only a member on that list, who signs with the own key. The list also vouches for their names.
 4. A new registrar copies the enrolments that count. The copy is as of the day on which it is made, since whoever has
    the keeper's key can pass for four registrars and name any date. Their date only says which key is a member's last.
 """
 
 import bisect
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import cached_property
 from statistics import mode
 from typing import Annotated, Self
 
 import msgspec
 
+from tenfold.format.authors import is_badge, name_in
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import PASS_BYTES, Pass
 from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
@@ -30,6 +32,8 @@ from tenfold.protocol.membership.roster import Roster
 
 MAX_MEMBERS = 120_000
 """Their list has to fit in one message."""
+AUTHORS = "authors"
+"""The roster's section with the root of a hash tree over the list."""
 _MARK_BYTES = 16
 
 Badge = Annotated[bytes, msgspec.Meta(max_length=128)]
@@ -69,24 +73,65 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Inherited:
-    """Pairs of a member and their own key, as sorted hashes."""
+    """Sorted hashes: of each member with their own key, and as far as there is room, of those two with their name."""
 
     def __init__(self, marks: bytes = b"") -> None:
         self.marks = marks
         self.digest = tagged_hash("inherited", marks)
 
     @classmethod
-    def of(cls, enrolments: Iterable[Enrolment]) -> Self:
-        return cls(b"".join(sorted(_mark(one.member, one.own_key) for one in enrolments)))
+    def of(cls, enrolments: Iterable[Enrolment], keepers: Sequence[bytes] = ()) -> Self:
+        """It vouches only for a name that one of those keepers has signed."""
+        listed = list(enrolments)
+        named = (one for one in listed if not one.badge or is_badge(one.badge, one.member, *keepers))
+        authors = [author_mark(one.member, one.own_key, name_in(one.badge)) for one in named]
+        members = [_mark(one.member, one.own_key) for one in listed]
+        return cls(b"".join(sorted(members + authors[: max(0, MAX_MEMBERS - len(members))])))
 
     def has(self, member: bytes, own_key: bytes) -> bool:
-        mark, starts = _mark(member, own_key), range(0, len(self.marks), _MARK_BYTES)
+        return self._position(_mark(member, own_key)) is not None
+
+    @property
+    def root(self) -> bytes:
+        return self._tree[-1][0]
+
+    def path_to(self, mark: bytes) -> tuple[int, bytes] | None:
+        """Its position and its path, for `root_of`. None unless it is in the list."""
+        if (at := self._position(mark)) is None:
+            return None
+        return at, b"".join(level[at >> height ^ 1] for height, level in enumerate(self._tree[:-1]))
+
+    def _position(self, mark: bytes) -> int | None:
+        starts = range(0, len(self.marks), _MARK_BYTES)
         at = bisect.bisect_left(starts, mark, key=lambda start: self.marks[start : start + _MARK_BYTES])
-        return self.marks.startswith(mark, at * _MARK_BYTES)
+        return at if self.marks.startswith(mark, at * _MARK_BYTES) else None
+
+    @cached_property
+    def _tree(self) -> list[list[bytes]]:
+        leaves = [self.marks[at : at + _MARK_BYTES] for at in range(0, len(self.marks), _MARK_BYTES)]
+        tree = [leaves + [bytes(_MARK_BYTES)] * ((1 << len(leaves).bit_length()) - len(leaves))]
+        while len(below := tree[-1]) > 1:
+            tree.append([_node(below[at], below[at + 1]) for at in range(0, len(below), 2)])
+        return tree
+
+
+def root_of(mark: bytes, position: int, path: bytes) -> bytes:
+    for height, at in enumerate(range(0, len(path), _MARK_BYTES)):
+        other = path[at : at + _MARK_BYTES]
+        mark = _node(other, mark) if position >> height & 1 else _node(mark, other)
+    return mark
+
+
+def author_mark(member: bytes, own_key: bytes, name: str) -> bytes:
+    return tagged_hash("inherited-author", member + own_key + name.encode())[:_MARK_BYTES]
 
 
 def _mark(member: bytes, own_key: bytes) -> bytes:
     return tagged_hash("inherited-member", member + own_key)[:_MARK_BYTES]
+
+
+def _node(left: bytes, right: bytes) -> bytes:
+    return tagged_hash("inherited-node", left + right)[:_MARK_BYTES]
 
 
 def registrars(roster: Roster, member: bytes) -> tuple[bytes, ...]:

@@ -37,6 +37,8 @@ class Identity(msgspec.Struct, frozen=True):
     """The member's name, as the cooperative has signed it. See `format/authors.py`."""
     own: Signer | None = None
     """A key that no keeper has seen. It stands in for `signer` once the keeper who made that has been replaced."""
+    listing: bytes = b""
+    """The proof of a member's name that then stands in for `badge`. See `credits.py`."""
 
     @property
     def key(self) -> bytes:

@@ -7,6 +7,7 @@ A key that they gave a server stays listed too, and ends with the succession: vi
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
 from tenfold.protocol.membership.balance import balanced
-from tenfold.protocol.membership.enrolment import Enrolment, Inherited, enough_of
+from tenfold.protocol.membership.enrolment import AUTHORS, Enrolment, Inherited, enough_of
 from tenfold.protocol.membership.keepers import MAX_SUCCESSIONS, Successions, first_serial
 from tenfold.protocol.membership.merging import larger
 from tenfold.protocol.membership.placement import Group
@@ -26,7 +27,7 @@ UNDONE_KEYS = 4
 """So many of a server's are kept. Each renews its groups, and a thief must not fill the roster with them."""
 
 
-class Estate(msgspec.Struct, frozen=True):
+class Estate(msgspec.Struct, frozen=True, dict=True):
     """What the servers have told a successor."""
 
     own_keys: Mapping[bytes, bytes] = {}
@@ -40,10 +41,12 @@ class Estate(msgspec.Struct, frozen=True):
     in_views: frozenset[bytes] = frozenset()
     bits: int = 0
     left: frozenset[bytes] = frozenset()
+    keepers: tuple[bytes, ...] = ()
+    """The former ones."""
 
-    @property
+    @cached_property
     def inherited(self) -> Inherited:
-        return Inherited.of(own[-1] for own in self.enrolments.values())
+        return Inherited.of((own[-1] for own in self.enrolments.values()), self.keepers)
 
     def may_miss_members(self, base: Roster) -> bool:
         """Whether so many of some council were silent that an enrolment there may not have been heard of enough."""
@@ -123,6 +126,7 @@ def first_roster(
         ),
         successions=_with_rivals(successions, estate.undone),
         inherited=estate.inherited.digest,
+        sections=before.sections | {AUTHORS: estate.inherited.root},
     )
     roster = replace(roster, ancestors=tuple(sorted(base.line)))
     return roster if roster.placement.bits == base.placement.bits else balanced(roster)

@@ -74,7 +74,7 @@ class PutInherited(Message):
 
 
 class GetInherited(Message):
-    """A server needs no successions to ask."""
+    """A server or a member needs no successions to ask."""
 
     successions: Successions
     term: KeeperTerm

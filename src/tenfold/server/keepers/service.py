@@ -144,6 +144,6 @@ class Keepers:
         return Done()
 
     async def _get_inherited(self, peer: Connection, request: asked.GetInherited) -> asked.InheritedMarks:
-        if peer.welcome is not Welcome.FULL or peer.admission.role != Role.SERVER:
+        if peer.welcome is not Welcome.FULL:
             self._check_keeper(peer, request.successions)
         return asked.InheritedMarks(await self._inheritance.marks_of(request.term))
