@@ -36,6 +36,8 @@ class Echo:
 class Inbox(asyncio.Queue):
     """A caller."""
 
+    oldest_protocol = PROTOCOL
+
     def __init__(self, identity=MEMBER):
         super().__init__()
         self.identity, self.known, self.waiting = identity, Acquaintance(), {}

@@ -104,16 +104,6 @@ async def test_the_destinations_readers_learn_nothing(world, name):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=LeakError, reason="the marked row has the caps of the moved file")
-@pytest.mark.parametrize("name", ["note", "new"])
-@simulated(converges=False)
-async def test_nor_do_they_before_moves_are_veiled(world, name):
-    move, reader = await StalledMove().make(world, name), world.device()
-    (row,), _ = await reader.run(Table(reader.grid, move.shared.read_cap()).stored_each([name]))
-    await move.call_off()
-    await move.check_hidden([entry.cap for entry in (row, row.move.heir) if entry])
-
-
 @simulated()
 async def test_a_move_into_a_shared_part_of_itself_writes_nothing_there(world):
     """The shared part is reached by its own cap, so the path does not show where it lies."""

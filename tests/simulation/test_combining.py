@@ -108,14 +108,6 @@ async def test_a_device_that_is_left_alone_stops_posting(world):
     assert combined_versions(world) and not posts.caught
 
 
-@simulated()
-async def test_nothing_is_posted_while_older_devices_are_admitted(world):
-    cap = (await world.device().create(b"")).cap
-    posts = world.hold(Post)
-    await append_all([await world.device().open(cap) for _ in range(12)], 2)
-    assert not posts.caught
-
-
 @simulated(converges=False)
 async def test_no_result_lets_its_caller_overwrite_a_later_append_unseen(world):
     files = await unrecorded_crowd(world, (await created(world, b"")).cap, 12)

@@ -153,6 +153,7 @@ async def test_a_file_whose_salts_hide_no_checksums(world):
     """As earlier releases made them. What follows a single change is still found, and what is sent gains checksums."""
     recorded, content = await world.device().create(), bytearray(world.random.randbytes(250 * CHUNK_BYTES))
     await asyncio.sleep(5)
+    world.old_files = True  # Sealing it again for history would give it checksums.
     hand = Hand(world, recorded)
     version = hand.sign((await hand.look(hand.holders[0])).head, bytes(content))
     for server in hand.holders:

@@ -29,7 +29,7 @@ def oldest_protocol(switched_on: Collection[str]) -> int:
     return OLDEST_PROTOCOL if is_upgrading else PROTOCOL
 
 
-PROTOCOL_5, HISTORY, VEILED_MOVES = "protocol-5", "history", "veiled-moves"
+HISTORY, VEILED_MOVES = "history", "veiled-moves"
 
 
 def may_have_0_6(switched_on: Collection[str]) -> bool:

@@ -56,7 +56,7 @@ class MendKept(Message):
     verify: bool = False
     """First read those that it has, for rot."""
     versions: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
-    """Those that a former holder wants to free. It is answered by KeptCustody instead, but not by release 0.6.0."""
+    """Those that a former holder wants to free. It is answered by KeptCustody instead."""
     is_erased: bool = False
     """To a former holder instead: ask what has been erased. Done then means that it owes the group no history."""
 
@@ -70,7 +70,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: Amount
     """The bytes that keeping it takes there, or 0 while it is only held, and that is not known."""
     is_whole: bool = False
-    """No damage to it is known. Release 0.6.0 does not say."""
+    """No damage to it is known."""
     earlier_s: Amount = 0
     is_seen: bool = True
     signed_s: Amount = 0
