@@ -64,6 +64,7 @@ async def delete_by_a_lower_number(world, grid, file):
     end = Header.sign(signer, sequence=1, size=0, root=EMPTY, deed=deed, session=bytes(8), deleted=True)
     for server in world.servers:
         await grid.peers.ask(server.key, Announce(Notice.sign(signer, end.version).raw, end.raw), 5)
+    world.history.holdings.clear()  # The checker takes writers to be honest.
 
 
 ERASURES = [

@@ -218,13 +218,15 @@ class Ceiling:
         return index in self._expected
 
     def recount(self, index: bytes, held: Sequence[Copy], state: FileState) -> None:
-        """The file's card now has all but these `held` copies, and what its unconfirmed versions will displace."""
+        """The file's card now has all but these `held` copies, and what has displaced its anchor or will do so."""
         if expected := self._expected.pop(index, None):
             self._expected_held[expected.owner] -= expected.held_bytes
             self._expected_guarded[expected.owner] -= expected.guarded_bytes
         for copy in held:
             self.note_hold(copy, state, is_new=False)
-        for base, copy in pairwise(state.copies):
+        card = self._archive.card(index)
+        anchors = {copy for copy, _ in self._store.holds(index) if card and copy.header.id.startswith(card.anchor)}
+        for base, copy in pairwise([*anchors, *state.copies]):
             if base.share == copy.share:
                 self._expect(base.header, self._cost(base, copy.header, copy.added_chunks, copy.day), is_new=False)
 
