@@ -117,3 +117,32 @@ async def test_appends_to_a_file_that_is_near_its_limit_on_chunks_do_not_end_it(
         for _ in range(10):
             await file.append(b"x" * 3000)
             assert await part() == b"x" * 3000
+
+
+@simulated(servers=12, converges=False)
+async def test_one_devices_followers_all_reach_the_last_save_after_random_faults(world):
+    async def follow(file, given):
+        async for part in file.follow():
+            given += part
+
+    files, device, rng = [await created(world, ROW) for _ in range(5)], world.device(), world.random
+    given = [bytearray() for _ in files]
+    readers = [await device.run(device.grid.open(file.cap.read_cap())) for file in files]
+    tasks = [asyncio.ensure_future(device.run(follow(*pair))) for pair in zip(readers, given, strict=True)]
+    await world.until(lambda: all(given))
+    for _ in range(8):
+        harmed = rng.sample(world.servers, rng.choice((2, 3, 7, 12)))
+        for server in harmed:
+            rng.choice((server.kill, server.pause))()
+        rng.choice((lambda: None, lambda: device.pause(suspend=True), lambda: world.isolate(device)))()
+        await asyncio.gather(*(outcome(file.append(ROW)) for file in rng.sample(files, 2)))
+        await asyncio.sleep(rng.choice((0.5, 6, 40)))
+        world.calm()
+        device.resume()
+    await asyncio.sleep(20)
+    for file in files:
+        await file.append(b"end")
+    await asyncio.sleep(30)
+    assert not any(task.done() for task in tasks) and given == [await file.read() for file in files]
+    for task in tasks:
+        task.cancel()
