@@ -88,7 +88,6 @@ async def test_a_save_outlasts_five_of_its_seven_disks(world, grid):
     assert await unrecorded(world, file, "read") == b"new"
 
 
-@known("a whole save does not wait for holders to get the version that it replaces")
 @simulated(converges=False)
 async def test_a_save_that_is_confirmed_through_its_successor_outlasts_three_disks_in_history(world):
     async def overwrite(grid):

@@ -5,6 +5,7 @@ from functools import partial
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.history import WHOLE
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.format.tree import Span
 from tenfold.protocol.file import twins
@@ -82,6 +83,21 @@ def fallbacks(answers: Sequence[Answer], header: Header) -> list[Header]:
         is_found = any(header.id in answer.staying for answer in answers)
         return [saved] if is_found and (saved := saved_header(answers)) else []
     return [older for older in reversed(candidates(answers)) if older.version < header.version]
+
+
+def kept_ancestors(answers: Sequence[Answer], header: Header) -> list[Header]:
+    """The unconfirmed versions that history keeps once this one is saved, and that under seven have. Oldest first.
+
+    Their writers are then told "saved" too, so a server gets its shares of them before this one's. A save cannot wait
+    for a long line of failed edits in place, so of those only its parent counts.
+    """
+    kept, parent = [], header.parent
+    for older in candidates(answers):
+        if older.version > floor_of(answers) and header.history and older.id.startswith(header.history.kept):
+            header = older
+            if older.id == parent or (older.history and older.history.flags & WHOLE):
+                kept.append(older)
+    return [one for one in reversed(kept) if len(placed(sources(answers, one.version))) < WRITE_QUORUM]
 
 
 def shown_instead(answers: Sequence[Answer], header: Header) -> list[Header]:

@@ -91,7 +91,8 @@ class Bases:
                 is_given_up = self._replacing.get(index) is not waiting
                 if is_given_up or header.version <= state.floor():
                     return state
-                if (is_witness and not state.doubts) or not accept.would_bar_parent(state, header, request.share):
+                is_needless = is_witness and not (state.doubts or accept.confirms_kept_parent(header))
+                if is_needless or not accept.would_bar_parent(state, header, request.share):
                     return state
                 shares.needs.put_nowait(Need(index, awaited=True))
                 if self._now() >= deadline or self._waiting >= MAX_CATCHING_UP:
