@@ -16,6 +16,7 @@ from model.twins import BASE, HOLDERS, QUORUM, START, answer, choice, repaired, 
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import Claim
 from tenfold.protocol.file import accept, fences, reading, twins
+from tenfold.protocol.membership.view import Standing
 
 TRIPLETS = sorted((signed(2, tag, parent=BASE.id, saved=BASE.version) for tag in (2, 3, 6)), key=lambda h: h.id)
 CLAIM = Claim.sign(Signer(bytes(32)), 100, bytes(8))
@@ -56,7 +57,7 @@ class Schedule:
     def fence(self, at, count=None):
         answers = self.heard(count)
         if any(one.claimed for one in answers) and (header := fences.needed_for(answers)):
-            self.states[at] = fences.put_up(self.states[at], header, CLAIM)
+            self.states[at] = fences.put_up(self.states[at], header, CLAIM, Standing(at, False, 0))
 
     def claim(self, _):
         for at in self.random.sample(range(HOLDERS), self.random.randint(1, HOLDERS)):
@@ -67,9 +68,17 @@ class Schedule:
             overdue = len(self.grants) == HOLDERS or (self.random.random() < 0.5 and not self.own)
             self.rivals_base = choice(list(self.grants.values()), overdue=overdue, own=self.own)
 
+    def read(self):
+        """At worst, seven have just fenced the version in the way, and the other three will still take a rival's."""
+        answers = self.heard()
+        found = reading.choose(answers, more=False, overdue=True, floor=BASE.version)
+        if found.verdict is reading.Verdict.UNDECIDED and not any(one.fenced for one in answers):
+            answers[:QUORUM] = [replace(one, fenced=found.header.id) for one in answers[:QUORUM]]
+        return choice(answers, overdue=True, writing=False)
+
     def drops(self):
         """Whether a read or a save that comes now could leave out what has been shown."""
-        read, base = choice(self.heard(), overdue=True, writing=False), choice(self.heard(), overdue=True, own=self.own)
+        read, base = self.read(), choice(self.heard(), overdue=True, own=self.own)
         self.shown = self.shown or (read if read in TRIPLETS else None)
         is_fenced = sum(bool(state.fence) for state in self.states) >= reading.FENCE_QUORUM
         return self.shown and not {read, base, None if is_fenced else self.rivals_base} <= {None, self.shown}

@@ -48,7 +48,7 @@ def state_after(slot, history):
     if event == "w" and not fences.keeps_out(state, RIVAL):
         return accept.with_copy(state, Copy(RIVAL, slot, 0))
     if event in "fg":
-        return fences.put_up(state, UNFINISHED if event == "f" else CHILD, CLAIMS["C"])
+        return fences.put_up(state, UNFINISHED if event == "f" else CHILD, CLAIMS["C"], standing(slot, history))
     if event == "h":
         return accept.with_doubt(state, UNFINISHED)
     if event == "x":
@@ -91,10 +91,24 @@ def cases(*histories):
     return combinations_with_replacement(histories, 10)
 
 
+def behind_fences(case, count=WRITE_QUORUM):
+    """The first few that have the version fence it. Seven are enough to show it, and too few to keep a rival out."""
+    able = [slot for slot, history in enumerate(case) if history and "v" in history and "f" not in history]
+    chosen = able[: max(0, count - sum("f" in (history or "") for history in case))]
+    return tuple(history + "f" if slot in chosen else history for slot, history in enumerate(case))
+
+
 def dropped(case, **options):
-    return any(read(case, overdue=overdue, **options) == UNFINISHED for overdue in (False, True)) and rival_can_drop(
-        case
-    )
+    def is_shown(case):
+        return any(read(case, overdue=overdue, **options) == UNFINISHED for overdue in (False, True))
+
+    return any(is_shown(one) and rival_can_drop(one) for one in {case, behind_fences(case)})
+
+
+def decided(case):
+    """What a read gives once the holders that answer have put up the fences that they find to be needed."""
+    heard = [answer(slot, history) for slot, history in enumerate(case) if history is not SILENT]
+    return read(behind_fences(case, len(heard)) if fences.needed_for(heard) else case, overdue=True)
 
 
 def test_what_a_read_returns_stays_if_it_hears_seven_honest_holders():
@@ -117,7 +131,13 @@ def test_any_four_holders_know_what_a_read_returns():
 def test_ten_honest_holders_always_decide():
     for case in set(map(repaired, cases(*HISTORIES))):
         in_time = sum(history.startswith("v") for history in case)
-        assert read(case, overdue=True) == (UNFINISHED if in_time > LIARS else BASE), case
+        assert decided(case) == (UNFINISHED if in_time > LIARS else BASE), case
+
+
+def test_seven_honest_holders_decide_if_four_of_them_knew_it_in_time_or_none_did():
+    for seven in set(map(repaired, combinations_with_replacement(HISTORIES, WRITE_QUORUM))):
+        if (in_time := sum(history.startswith("v") for history in seven)) > LIARS or not in_time:
+            assert decided((*seven, *[SILENT] * LIARS)) == (UNFINISHED if in_time else BASE), seven
 
 
 def test_what_holders_find_is_what_the_rival_will_do():
@@ -185,7 +205,8 @@ def test_holders_decide_by_fencing_a_late_child_of_what_readers_can_neither_show
     assert ("vcx", *["cx"] * 6, *["chtx"] * 3) in hidden
     for case in hidden:
         wanted = fences.needed_for([answer(slot, history) for slot, history in enumerate(case)])
-        assert read([history + "g" for history in case], overdue=True) == wanted == CHILD, case
+        assert wanted in (CHILD, UNFINISHED if case.count("vcx") > LIARS else CHILD), case
+        assert read([history + ("g" if wanted == CHILD else "f") for history in case], overdue=True) == wanted, case
 
 
 def test_once_a_read_has_shown_that_child_no_read_shows_less_whatever_the_rival_does():
@@ -198,18 +219,9 @@ def test_once_a_read_has_shown_that_child_no_read_shows_less_whatever_the_rival_
                 assert read(seven, overdue=True) in (CHILD, None), case
 
 
-@pytest.mark.parametrize("older", range(7))
-def test_no_read_shows_less_where_older_holders_fence_the_child_and_still_rule_it_out(older):
-    case = ("vcxg",) * 3 + ("cxg",) * 7
-    heard = [answer(slot, history) for slot, history in enumerate(case)]
-    heard[9 - older : 9] = [replace(one, late=[CHILD.id], unsaved=[CHILD.id]) for one in heard[9 - older : 9]]
-    first, then = (choose(some, more=False, overdue=True, floor=BASE.version) for some in (heard[:8], heard))
-    assert first.verdict is not Verdict.FOUND or then.header.version >= first.header.version
-
-
 def test_a_holder_does_not_rule_out_what_it_has_fenced():
     ruled_out = accept.with_findings(state_after(0, "cx"), {CHILD.id: False})
-    fenced = fences.put_up(ruled_out, CHILD, CLAIMS["C"])
+    fenced = fences.put_up(ruled_out, CHILD, CLAIMS["C"], standing(0, ""))
     assert ruled_out.findings and fenced.findings == accept.with_findings(fenced, {CHILD.id: False}).findings == ()
 
 
@@ -269,10 +281,32 @@ def test_the_record_is_stored_and_goes_once_a_later_version_is_saved():
     assert accept.with_notice(state, version(42, saved=version(41))).grant is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four honest holders would give the same answers")
 def test_what_a_read_returns_stays_although_one_holder_lies_that_it_knew_it_in_time():
     told, true = ("vc",) * 4 + ("cv",) * 6, ("vc",) * 3 + ("cv",) * 7
     assert not (read(told, overdue=True) == UNFINISHED and rival_can_drop(true))
+
+
+THREE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seven must decide, and three make a base")
+
+
+@pytest.mark.parametrize(
+    ("liars", "unfenced"), [(1, 0), (1, 1), (2, 0), pytest.param(1, 2, marks=THREE), pytest.param(3, 0, marks=THREE)]
+)
+def test_what_fences_show_stays_although_holders_lie_or_put_up_none(liars, unfenced):
+    """Liars say that they knew it in time and have fenced it. They did neither."""
+    for in_time in range(LIARS + 1):
+        honest = behind_fences(("vc",) * in_time + ("cv",) * (10 - liars - in_time), 10 - liars - unfenced)
+        is_shown = read((*honest, *["vcf"] * liars), overdue=True) == UNFINISHED
+        assert is_shown
+        assert not (is_shown and rival_can_drop((*honest, *["cv"] * liars))), in_time
+
+
+def test_a_fence_lets_through_what_is_built_on_its_version():
+    grandchild = version(22, saved=BASE, parent=CHILD.id)
+    assert fences.keeps_out(state_after(0, "vcf"), RIVAL) and fences.keeps_out(state_after(0, "vcf"), grandchild)
+    assert not fences.keeps_out(state_after(0, "vcf"), CHILD)
+    assert not fences.keeps_out(state_after(0, "vcfx"), grandchild)
+    assert fences.keeps_out(adopt(FileState(), BASE.index, [state_after(0, "vcf")]), CHILD)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rival's write could still reach the other three")

@@ -11,6 +11,10 @@ from tests.simulation.planted import edit
 SEEDS = range(400)
 
 
+def behind_seven_fences(answers, header):
+    return [replace(one, fenced=header.id) for one in answers[:7]] + answers[7:]
+
+
 def holders(text):
     """The twins that each has got, lowest 0, in order. After a slash, those that it has recorded as losers."""
     answers = []
@@ -57,7 +61,7 @@ def test_a_writer_that_hears_seven_does_not_drop_what_ten_have_shown():
 
 def test_three_liars_that_put_up_no_fence_do_not_hide_the_higher_twin():
     answers = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("01/0 " * 4 + "1/0 " * 3 + "1 " * 3)]
-    assert choice(answers, overdue=True, writing=False) == triplet(1)
+    assert choice(behind_seven_fences(answers, triplet(1)), overdue=True, writing=False) == triplet(1)
 
 
 def test_repair_restores_a_late_twin_whose_rival_has_lost_and_was_late_too():
@@ -71,12 +75,17 @@ def test_a_twin_that_comes_after_two_were_judged_has_not_won():
     assert not twins.has_won(triplet(2), holders("012/0 " * 4))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell three silent holders from three dead")
-def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have():
+UNFENCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seven must decide, and three make a base")
+
+
+@pytest.mark.parametrize("fences", [0, pytest.param(7, marks=UNFENCED)])
+def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have(fences):
     rivals_base = choice(holders("1 1 0 0 0 - -"), overdue=True, own=[triplet(0).id])
     later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("1 1 0 0 0 1 1 1 1 1")]
     for one in later[5:7]:
         one.late = [triplet(1).id]
+    for one in [*later[:2], *later[5:]][:fences]:
+        one.fenced = triplet(1).id
     assert rivals_base is None or choice(later, overdue=True, writing=False) in (None, rivals_base)
 
 

@@ -71,9 +71,9 @@ async def test_a_restart_does_not_make_holders_unsure_of_a_claim_that_they_never
         server.kill(power=True)
     for server in hand.holders[:7]:
         server.start()
+    starved.lift()
     await asyncio.sleep(10)
-    assert await read_afresh(world, file.cap) == b"shown"
-    starved.release()
+    assert await read_afresh(world, file.cap) == b"shown"  # Seven fences do only with four that are sure.
 
 
 async def fenced(world, file):

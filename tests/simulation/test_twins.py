@@ -271,8 +271,9 @@ class Punctual(Turncoat):
 
 @pytest.mark.parametrize(("liars", "restart"), [(1, False), (3, False), (1, True)])
 @simulated(seeds=range(3))
-async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(world, liars, restart):
-    """Seven grant a claim before they hear of the higher twin. It wins only for as long as some of them deny that."""
+async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(world, monkeypatch, liars, restart):
+    """Seven grant a claim before they hear of the higher twin. Unfenced, it wins only while some of them deny that."""
+    monkeypatch.setattr("tenfold.protocol.file.fences.needed_for", lambda *_: None)
     cap, holders, starved = await split(world, 7, higher=False)
     lying = [Punctual(server, world.random) for server in holders[:liars]]
     hand = Hand(world, await world.device().open(cap))

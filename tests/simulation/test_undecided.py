@@ -6,16 +6,17 @@ import pytest
 
 from tenfold.client.api.health import repair
 from tenfold.errors import ConflictError
-from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Report, Write
 from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.server.repair.service import TICK_S
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.test_fences import empty
 from tests.simulation.test_meddling_servers import always
 from tests.simulation.test_staying import unfinished
+from tests.simulation.test_twins import Punctual
 from tests.simulation.world import simulated
 
 
@@ -32,9 +33,9 @@ async def timed_read(world, file):
     return await read_afresh(world, file.cap), world.clock() - began_s
 
 
-def wait_s(reached):
-    """A read trusts four to six that had a version in time only once its writer and the rival are overdue."""
-    return LATE_S if 4 <= reached < 7 else 0
+def is_in_time(took_s, reached):
+    """If four to six had a version in time, a read waits for the holders to fence it, which takes up to three ticks."""
+    return 1 <= took_s < 3 * TICK_S + 1 if 4 <= reached < 7 else took_s < 1
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -48,7 +49,7 @@ async def test_ten_honest_holders_decide_and_the_sleeper_drops_nothing_that_was_
     await asyncio.sleep(10 * restart)
     shown, took_s = await timed_read(world, file)
     assert len(shown) == (9 if reached > 3 else 1)
-    assert restart or 0 <= took_s - wait_s(reached) < 1
+    assert restart or is_in_time(took_s, reached)
     wake()
     await asyncio.sleep(20)
     after = await read_afresh(world, file.cap)
@@ -62,6 +63,18 @@ async def test_a_holder_that_takes_its_word_back_does_not_make_reads_go_backward
     shown = await read_afresh(world, file.cap)
     standing = holders[0].server.membership.standing(file.cap.index, 0)
     always(holders[0], Look, Report(standing, [], [], b"", b"", 0))
+    assert (await read_afresh(world, file.cap)).startswith(shown)
+
+
+@simulated()
+async def test_a_holder_that_lies_that_it_knew_it_in_time_does_not_let_the_sleeper_drop_what_was_shown(world):
+    file, holders, wake = await left_undecided(world, 3)
+    liar = Punctual(holders[3], world.random)
+    await asyncio.sleep(1)
+    assert len(shown := await read_afresh(world, file.cap)) == 9
+    liar.stop()
+    wake()
+    await asyncio.sleep(20)
     assert (await read_afresh(world, file.cap)).startswith(shown)
 
 
@@ -96,12 +109,25 @@ async def test_one_false_overload_does_not_make_it_unreadable(world, reached):
     file, holders, wake = await left_undecided(world, reached)
     FalseOverload(world, holders[9:])
     shown, took_s = await timed_read(world, file)
-    assert len(shown) == (9 if reached > 3 else 1) and 0 <= took_s - wait_s(reached) < 1
+    assert len(shown) == (9 if reached > 3 else 1) and is_in_time(took_s, reached)
     wake()
 
 
 @simulated()
-async def test_it_is_unavailable_while_the_holder_that_would_decide_is_away(world):
+async def test_nine_decide_by_fences_while_the_holder_that_would_rule_it_out_is_away(world):
+    file, holders, wake = await left_undecided(world, 3)
+    holders[9].kill()
+    await asyncio.sleep(5)
+    assert len(shown := await read_afresh(world, file.cap)) == 9
+    holders[9].start()
+    wake()
+    await asyncio.sleep(20)
+    assert (await read_afresh(world, file.cap)).startswith(shown)
+
+
+@simulated()
+async def test_without_fences_it_is_unavailable_while_the_holder_that_would_decide_is_away(world, monkeypatch):
+    monkeypatch.setattr("tenfold.protocol.file.fences.needed_for", lambda *_: None)
     file, holders, wake = await left_undecided(world, 3)
     holders[9].kill()
     assert await read_afresh(world, file.cap) is None

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from tenfold.errors import OverloadedError, UnavailableError
-from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.statements import NO_VERSION, Claim, Header, Notice
 from tenfold.peers.fetch import Fetcher
@@ -20,7 +20,6 @@ from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.features import may_have_0_6
 from tenfold.protocol.wire.messages import Look, Refused, Report
 
 _NEW_SESSIONS_S = 0.0, 0.2
@@ -110,8 +109,7 @@ class Inquiry(Survey):
 
     def to_fence(self) -> tuple[Header, Claim] | None:
         """A version that readers cannot show until it is fenced, and the highest claim."""
-        quorum = TOTAL_SHARES * may_have_0_6(self.peers.groups.roster.features)
-        if not (self.complete and (header := fences.needed_for(self._heard(), self.least_sequence, quorum))):
+        if not (self.complete and (header := fences.needed_for(self._heard(), self.least_sequence))):
             return None
         highest = self.replies[max(self.answers.values(), key=lambda answer: answer.claimed).server]
         claim = self.peers.verified(highest.claim) if isinstance(highest, Report) and highest.claim else None

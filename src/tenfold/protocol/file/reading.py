@@ -16,11 +16,13 @@ before either, and a rival that has claimed a higher number may sleep for any ti
 decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
 
 - If four knew it in time, no rival has had seven denials or will get them. If seven also know it and no twin before it,
-  and four have a share, every stand-in will adopt it and no twin can win. So it stays, unless some of them lie.
+  and four have a share, every stand-in will adopt it and no twin can win. But one of the four may lie. So where a
+  rival has claimed, seven must also have fenced it (`fences.py`). To drop it then takes three holders that lie or
+  have no fence, besides a false word or a copied device. `model/deciding.py` shows why more cannot be asked.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
 - A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
-  write out: see `fences.py`. If that write is on four holders already, it proves the seven denials instead.
+  write out. If that write is on four holders already, it proves the seven denials instead.
 
 Of ten holders, either four knew it in time or seven did not, and repair tells the rest of one that four hold. Each
 holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, and
@@ -289,6 +291,7 @@ def _choose(
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
         waited = overdue or least == returned or twins.has_won(header, witnesses)
+        waited |= not more and all(one.fenced == header.id for one in _latest(answers, least).values())
         if writing or _stays(answers, header, late(least), waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
@@ -333,21 +336,29 @@ def _least_acceptable(
     return floor
 
 
+def _latest(answers: Sequence[Answer], version: Version) -> dict[bytes, Answer]:
+    """Each witness's last word on a version."""
+    return {answer.server: answer for answer in answers if answer.counts and answer.floor < version}
+
+
 def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], waited: bool) -> bool:
     """For a version that seven do not acknowledge.
 
-    One liar among four who knew it in time can take that back. So a reader trusts them only once it has `waited` for
-    the writer or its rival to finish a save.
+    Enough liars can take this back. So a reader goes by it only once it has `waited` for the writer or its rival to
+    finish a save, or for every holder in reach to put up its fence.
     """
     version = header.version
     counted = [answer for answer in answers if answer.counts and answer.floor < version]
-    latest = {answer.server: answer for answer in counted}
+    latest = _latest(answers, version)
     if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
         return True
     # A doubt is no promise to go on knowing. It may yet be refuted, unless four have a share.
     if not waited or len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
         return False
-    is_fenced = _is_fenced(header, list(latest.values()))
+    fences = _fences(header, list(latest.values()))
+    if fences < WRITE_QUORUM and any(one.claimed > version.sequence for one in latest.values()):
+        return False
+    is_fenced = fences >= FENCE_QUORUM
     trusts_verdicts = is_fenced or _wins_for_every_rival(header, list(latest.values()), late)
     backers = [
         key
@@ -360,21 +371,15 @@ def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], waited: 
     return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
 
 
-def _is_fenced(header: Header, answers: Sequence[Answer]) -> bool:
-    """A fence does not count against a rival's version that was there before it.
-
-    Release 0.6.0 fences a version and goes on ruling it out. Four such answers would take it from the next reader.
-    """
-    fenced = [answer for answer in answers if answer.fenced == header.id and header.id not in answer.unsaved]
+def _fences(header: Header, answers: Sequence[Answer]) -> int:
+    """How many holders keep every rival out. A fence does not count against a version that was there before it."""
+    fenced = [answer for answer in answers if answer.fenced == header.id]
     held = (other for answer in fenced for other in {other for other, _ in answer.copies})
-    line = {header.id}
-    for _, other in sorted({version: other for answer in answers for version, other in answer.known.items()}.items()):
-        if other.parent in line:
-            line.add(other.id)
+    line = twins.line_from(header.id, {other for answer in answers for other in answer.known.values()})
     rivals = Counter(
         other for other in held if other.sequence >= header.sequence + twins.SPAN and other.parent not in line
     )
-    return len(fenced) - max(rivals.values(), default=0) >= FENCE_QUORUM
+    return len(fenced) - max(rivals.values(), default=0)
 
 
 def _wins_for_every_rival(header: Header, answers: Sequence[Answer], late: set[bytes]) -> bool:

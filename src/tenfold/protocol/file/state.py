@@ -49,7 +49,7 @@ Findings = tuple[tuple[bytes, bool], ...]
 
 
 class Fence(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A holder takes no new version under a claim up to this number: see `fences.py`."""
+    """Under claims up to this number, a holder takes only what is built on the version: see `fences.py`."""
 
     sequence: int
     version: bytes = NO_ID

@@ -95,6 +95,15 @@ def has_twin(header: Header, known: Iterable[Header], floor: Version) -> bool:
     return False
 
 
+def line_from(version_id: bytes, known: Iterable[Header]) -> set[bytes]:
+    """The ids of a version and of the known ones that descend from it."""
+    line = {version_id}
+    for header in sorted(known, key=_version):
+        if header.parent in line:
+            line.add(header.id)
+    return line
+
+
 def by_claim(headers: Iterable[Header]) -> list[list[Header]]:
     """Lowest first, in runs outside of which none has a twin. Failed saves leave too many to compare every pair."""
     runs: list[list[Header]] = []

@@ -1,0 +1,70 @@
+# A read shows only what stays, as far as seven holders can decide
+
+## The problem
+
+A writer can die before its notice. Release 0.7.0 then showed the edit in four cases where it could still be dropped. Each had an expected failure.
+
+| Case | It took |
+|---|---|
+| Four to six holders answered, and all had the edit | No liar: a twin on the other holders, one lost disk, or a second reader who heard the others |
+| Four said that they had it before a rival's claim, and the read had waited 3 s | One liar among the four, with all ten up |
+| A copied device heard seven, gave the edit up for a twin, and slept | No liar, with all ten up for the reader |
+| A writer gave up its own refused edit on five denials | Two liars, and three holders that the writer could not hear |
+
+The rule that we wanted was short: show a version only on a notice, on seven acknowledgements, or on four holders' record of those. It had one condition. With seven honest holders up, a cut-off save must be decided within seconds, with no writer.
+
+## Both cannot hold
+
+Seven holders answer, and three are silent. One shows version 2, and six show only version 1.
+
+- In one history all seven are honest, and the writer died after its first message. Version 2 has one share, so to decide is to return version 1.
+- In the other, version 2 is on that holder, on the silent three, and on three of the six, which lie. Those seven have acknowledged it, and an earlier read has shown it. To return version 1 takes that back.
+
+The liars do in the second history just what their honest counterparts do in the first, in every further round too. So no exchange among the seven, however long, tells the two apart. The proof rests on two promises: seven
+acknowledgements are a save, and three holders may lie. Showing only what has a notice would not help, since the second history would still be an old read.
+
+`python -m model.deciding` tries every world for every set of answers. It lists how many holders knew the version in time wherever neither showing it nor passing it over is safe:
+
+| Answers | No liar | One | Two | Three | With three, whatever holders do next |
+|---|---|---|---|---|---|
+| 7 | none | 3, 4 | 2 to 5 | 1 to 6 | 1, 2 |
+| 8 | none | 4 | 3 to 5 | 2 to 6 | 2 |
+| 9 | none | none | 4, 5 | 3 to 6 | none |
+| 10 | none | none | 5 | 4 to 6 | none |
+
+`tests/protocol/test_deciding_model.py` checks the rows for three liars, and that readers pass a version over exactly where the model allows it. The model leaves out twins, for which
+[one liar already defeats seven acknowledgements](twins.md).
+
+The last row matters too. Under the short rule, ten honest holders could never decide a save that four to six had in time, and readers without the write cap would wait for a person. Only a further round among the holders ends that.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The short rule ([the patch](patches/reads-show-only-saved.patch)) | It is 58 lines shorter, and all six expected failures pass. But 25 of 185 nearby cases failed in its trial, 16 of them with "unavailable", and it breaks the promise that dead writers leave nothing that needs a person |
+| **Fewer than seven answers show no unconfirmed edit** | Chosen. It ends the first case by itself. Four cases in two tests demanded the old answer |
+| **A writer passes its own edit over only on seven denials** | Chosen. It ends the fourth case by itself. Three tests demanded the old answer |
+| **Beneath a rival's claim, show an edit only behind seven fences** | Chosen. By itself it ends the second and third cases, unless three holders lie or put up no fence. It leaves nothing undecided that seven honest holders decided before |
+| Always eight fences | Argued. It would delete the record of who is unsure. But seven holders could not decide, and one liar with two unfenced holders would still be enough |
+| Always ten fences, and writers wait while four fences stand against three copies | Argued. It survives three liars, but one absent holder hides the file from read caps |
+| Holders agree in two rounds: each locks the version once it has seen seven fences, and readers need seven locks | Argued, and not built. It is Byzantine agreement among ten, and should decide every set with three shares. Writers would have to wait at any one lock, stand-ins would inherit locks, and reading from four would take a third round. It would not help with twins, or with the proof's case |
+
+So fences stay, and are used more. A fence now lets through a write that is built on its version, so a slow rival that has seen the edit need not claim again. Holders ask each other 1 s after the last change beneath a claim, where they waited 10 s.
+
+## What it costs
+
+- If four servers of ten fail during a save, that file is unavailable until a seventh is back. It is then readable within 5 s in the simulator. A save that has returned reads from any four, as before.
+- An edit that two holders took and the others refused, for lack of room or at a fence, blocks its file while fewer than seven can deny it. That is the proof's case, and its writer used to guess.
+- Where four to six had the edit in time, a read in the simulator waits 3.5 to 6 s for the fences. It used to wait 3 s.
+
+## What is left
+
+An edit that rests on fences is dropped if three holders take the rival's write, because they lie or were out of reach, and the rival has missed the edit through a lie or a copied device.
+`test_what_fences_show_stays_although_holders_lie_or_put_up_none` and `test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have` have that as expected failures.
+With no rival, an edit that only four hold and three more have heard of is still shown after 3 s, or three full disks would hide it. Liars among the four can take that back.
+
+## Wrong guesses
+
+- **That the short rule makes fences needless.** They are the only way in which holders can decide without a key.
+- **That seven holders could fence as they were.** A holder that fenced without having seen the claim became unsure, so four that had been in time no longer counted, and seven never decided. It now records the claim as if it had granted it.
+- **That the search of three twins still tested their rules.** Fences hid three of its four planted bugs. Its reader now assumes the worst: seven have just fenced, and the other three have not.

@@ -1,0 +1,49 @@
+"""No rule both shows only what stays, with three liars, and lets seven honest holders decide every unfinished save."""
+
+import pytest
+
+from model import deciding
+from model.deciding import Heard, answer_sets, may_pass_over, undecidable
+from tenfold.protocol.file.reading import Verdict
+from tests.protocol.test_reading import V1, V2, chosen
+
+
+def in_time(stuck):
+    return sorted({heard.in_time for heard in stuck})
+
+
+def test_seven_answers_decide_every_unfinished_save_only_if_nobody_may_lie():
+    assert undecidable(7, liars=0) == []
+    assert in_time(undecidable(7, liars=1)) == [3, 4]
+    assert in_time(undecidable(7, liars=3)) == [1, 2, 3, 4, 5, 6]
+
+
+def test_no_round_among_seven_holders_decides_a_save_that_reached_one_or_two():
+    for_good = [heard for heard in undecidable(7, liars=3) if heard.short]
+    assert set(for_good) == {Heard(1, 0, 6), Heard(1, 1, 5), Heard(2, 0, 5)}
+    assert not any(heard.short for heard in undecidable(9, liars=3))
+
+
+def test_even_ten_answers_need_a_further_round_if_four_to_six_knew_it_in_time():
+    assert in_time(undecidable(10, liars=3)) == [4, 5, 6]
+
+
+def test_a_reader_hears_the_same_after_another_was_shown_the_save_as_after_its_writer_died_at_once():
+    """Holders 0 to 2 miss the save, and 3 to 5 lie. The first reader hears 3 to 9, and the second 0 to 6."""
+    to_first = ["12"] * 7
+    to_second = ["1"] * 3 + ["1"] * 3 + to_first[3:4]
+    reached_one = ["1"] * 6 + ["12"]
+    assert chosen(" ".join(to_first)) == V2
+    assert to_second == reached_one and chosen(" ".join(reached_one), overdue=True) == Verdict.SHORT
+
+
+@pytest.mark.parametrize("count", [7, 8, 9, 10])
+def test_readers_pass_a_version_over_exactly_where_the_model_allows_it(count):
+    for heard in answer_sets(count):
+        told = "12c " * heard.in_time + "12cl " * heard.late + "1c " * heard.lacks
+        assert (chosen(told, overdue=True, floor=V1.version) == V1) == may_pass_over(heard, liars=3), heard
+
+
+def test_the_search_finds_no_such_answers_if_a_save_took_nine_acknowledgements(monkeypatch):
+    monkeypatch.setattr(deciding, "QUORUM", 9)
+    assert not any(heard.short for heard in undecidable(7, liars=3))
