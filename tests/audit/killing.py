@@ -22,8 +22,8 @@ EMPTY_LIST_BYTES = 5700 + 4096
 """One file of one page: a directory that has been emptied keeps its root. Any two files cost more."""
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
-_MOVED_OUT = re.compile(r"^tenfold: whoever was given a cap of CAP/\S+ may have kept the keys .* unshare CAP/\S+\n")
-"""`mkdir` prints its directory's cap, so a move out of that succeeds with this warning."""
+_MOVED_OUT = re.compile(r"^tenfold: .* has new keys, so the caps that were handed out .* do not follow\n")
+"""`mkdir` prints its directory's cap, so a move out of one directory can succeed with this warning."""
 _DELETE_AND_DIE = """
 import os, sys, tenfold
 with tenfold.connect_blocking(sys.argv[1]) as grid:

@@ -42,7 +42,8 @@ async def _create(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
-    await grid.aliases.add(arguments.name, await grid.path(arguments.cap).cap(force=True))
+    place = grid.path(arguments.cap)
+    await grid.aliases.add(arguments.name, await place.own_cap(), own_use=isinstance(place.root, str))
 
 
 async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:

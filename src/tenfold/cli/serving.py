@@ -30,8 +30,7 @@ async def _mount(grid: "Grid", arguments: argparse.Namespace) -> None:
     def announce() -> None:
         print(f"Mounted on {arguments.mountpoint}. Ctrl-C unmounts.", flush=True)
 
-    place = grid.path(arguments.place)
-    cap = await place.cap(force=True) if place.name else (await place.file()).cap  # An alias is not noted as shared.
+    cap = await grid.path(arguments.place).own_cap()
     await serve(grid, cap, arguments.mountpoint, _run_in_foreground(), announce)
 
 
@@ -76,8 +75,7 @@ async def _webdav(arguments: argparse.Namespace) -> None:
     with connect_blocking(arguments.home) as grid:
         path = arguments.password_file or arguments.home / PASSWORD_FILE
         password = read_password(path, make=not arguments.password_file)
-        place = grid.path(arguments.place)
-        cap = (not place.name and place.entry().cap) or place.cap(force=True)
+        cap = grid.thread.run(grid.path(arguments.place).twin.own_cap)
         await serve(grid, cap, arguments.listen, password, arguments.certificate, _run_in_foreground(), announce)
 
 

@@ -75,6 +75,14 @@ class ReplacedError(ConflictError):
         super().__init__(f"{name!r} has been moved, removed or replaced since you looked, so nothing was done")
 
 
+class InTrashError(RefusedError):
+    def __init__(self) -> None:
+        super().__init__(
+            "it has been removed or moved out of its shared directory, so nothing was saved; whoever may write that"
+            " directory can bring it back with 'tenfold trash restore'"
+        )
+
+
 class HasCountsError(RefusedError):
     def __init__(self, name: str) -> None:
         super().__init__(

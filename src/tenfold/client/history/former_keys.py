@@ -1,8 +1,8 @@
 """The keys that history holds to things which now live elsewhere.
 
-A directory's kept versions have the caps of its former entries, and a move keeps a file's keys. So whoever gets the
-directory's write cap could read and change what was moved out before, for good. A pointer's kept headers likewise lead
-to a hard link that has parted from its name, and those open with the read cap.
+A directory's kept versions have the caps of its former entries, and a move that leaves no share keeps a file's keys.
+So whoever gets the directory's write cap could read and change what was moved out before, for good. A pointer's kept
+headers likewise lead to a hard link that has parted from its name, and those open with the read cap.
 
 Forgetting at each move would let ransomware erase history. So a cap is refused instead, until the member has chosen.
 """
@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.links.link_copies import is_own
-from tenfold.client.directory.moves.leaving import HOME, shares_left
+from tenfold.client.directory.moves.leaving import shares_left
 from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import judged
@@ -65,11 +65,8 @@ async def check(session: Session, top: Entry, label: str, *, for_writers: bool, 
 async def check_arrival(source: "GridPath", above: Sequence[Entry], target: "GridPath", trail: Sequence[Entry]) -> None:
     """For a move or a link, with the trails to the two directories. A share gives out all that enters it."""
     grid = target.grid
-    depths = (
-        shares_left(trail, above, from_home=target.root == HOME) if HISTORY in grid.peers.groups.roster.features else []
-    )
-    if depths and not (depths == [0] and isinstance(target.root, str) and await grid.aliases.is_private(target.root)):
-        await check(grid, await source.entry(), str(source), for_writers=True, within=trail[depths[-1]])
+    if entered := await shares_left((target, trail), (source, above)):
+        await check(grid, await source.entry(), str(source), for_writers=True, within=entered[-1])
 
 
 async def forget(session: Session, top: Entry) -> None:

@@ -12,12 +12,13 @@ from typing import TypeVar
 from tenfold.client.directory.background.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.background.contested import Contested, check_uncontested
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.legacy import finishing as legacy
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.legacy.mending import mended, needs_mending
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.freeing import free
 from tenfold.client.directory.removal.removing import given_up
 from tenfold.client.directory.renames import pointing
@@ -29,6 +30,7 @@ from tenfold.client.directory.stored.rows import HOLD_S, LONGEST_UPLOAD_HOLD_S, 
 from tenfold.client.directory.stored.rules import Outcome, Pending, Step
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.filing import file_after, file_and_drop
+from tenfold.client.directory.trash.fingerprints import stamp_of
 from tenfold.client.directory.trash.trashed import is_bound_for_trash
 from tenfold.client.directory.unshare import sealing
 from tenfold.client.local.source import Data
@@ -114,6 +116,10 @@ class Upkeep:
                 chore = file_after(self, row, 0 if row.register else RIDE_S)
                 if freeing is not None and row.register:  # Its other names must show the new count.
                     freeing.append(chore)
+                if row.kind is Kind.FILE and row.is_given:
+                    chore = self._chores.start(self.cap, row.name, partial(self._post_notice, row))
+                    if freeing is not None:
+                        freeing.append(chore)
             elif row.hidden and row.name not in self._chores.holds:
                 self._hold(row)
         self._watch_each(hidden)
@@ -257,6 +263,12 @@ class Upkeep:
         elif change is Pending.UNSHARING:  # The old file may have been closed and deleted since its row was read.
             return (await self.table.get_each([row.name]))[0][0]
         return rules.counts_as(row, change, outcome)
+
+    async def _post_notice(self, removed: Entry) -> None:
+        """For a file, however it has lost its name. Whoever removes a tree sees to that."""
+        with suppress(TenfoldError):
+            caps = await notices.due(self.session, {stamp_of(removed): removed})
+            await notices.post(self.session, caps, self.cap, removed)
 
     def _rewrite_soon(self, row: Entry, change: Pending, outcome: Outcome) -> None:
         if change is not Pending.MAKING:

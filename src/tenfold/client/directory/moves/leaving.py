@@ -1,34 +1,51 @@
-"""Telling a member that a move has not taken something away from those with whom it was shared."""
+"""Which shares a move leaves or enters.
+
+A *share* is a directory whose cap others may have: it has been handed out, or the path reaches it by a link, a bare cap
+or an alias that was added by its cap. The member's own aliases and mounts make no share.
+"""
 
 import shlex
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.trees.nesting import is_on
 
+if TYPE_CHECKING:
+    from tenfold.client.directory.path import GridPath
+
 HOME = "home"
 """The alias that joining makes for a member's own files."""
 
-
-def share_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool = False) -> int | None:
-    """The depth of a directory that is on the way to the source but not to the target, and whose cap others may have.
-
-    That is one whose cap was asked for, or which is reached by a link, a bare cap or an alias other than `home:`.
-    """
-    return next(iter(shares_left(source, target, from_home=from_home)), None)
+End = tuple["GridPath", Sequence[Entry]]
+"""A path, and the entries from its root down to the directory in question."""
 
 
-def shares_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool) -> list[int]:
-    """The depths of all of them, the outermost first."""
-    shared = (depth for depth, entry in enumerate(source) if (entry.may_be_shared if depth else not from_home))
-    return [depth for depth in shared if not is_on(target, source[depth])]
+def shares_off(source: Sequence[Entry], target: Sequence[Entry]) -> list[Entry]:
+    """The shares on the first trail that are not on the second, the outermost first."""
+    return [entry for entry in source if entry.may_be_known and not is_on(target, entry)]
 
 
-def leaves_share(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool = False) -> bool | None:
-    """None if it leaves a directory that may itself have left one."""
-    if shares_left(source, target, from_home=from_home):
-        return True
-    return None if any(entry.may_have_left_share and not is_on(target, entry) for entry in source[1:]) else False
+async def shares_left(source: End, target: End) -> list[Entry]:
+    """The same for two paths. An alias may stand for a private directory, or for one inside another alias."""
+    if not shares_off(source[1], target[1]) or source[0].root == target[0].root:
+        return shares_off(source[1], target[1])
+    return shares_off(await _from_the_top(*source), [*await _from_the_top(*target), *target[1]])
+
+
+async def _from_the_top(path: "GridPath", trail: Sequence[Entry]) -> Sequence[Entry]:
+    if trail and isinstance(path.root, str) and (above := await path.grid.aliases.own_trail(path.root)):
+        return [*above, *trail[1:]] if above[-1].cap == trail[0].cap else trail
+    return trail
+
+
+def leaves_share(source: Sequence[Entry], target: Sequence[Entry]) -> bool:
+    """For two trails from one root."""
+    return bool(shares_off(source, target))
+
+
+def share_left(source: Sequence[Entry], target: Sequence[Entry]) -> int | None:
+    return next((source.index(share) for share in shares_off(source, target)), None)
 
 
 def still_shared(share: str, moved: str) -> str:

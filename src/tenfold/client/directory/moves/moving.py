@@ -75,6 +75,7 @@ _MAX_ROW_BYTES = 2800
 """With its key. A page with a longer row might not split in two."""
 
 Trail = Callable[[], Awaitable[list[Entry]]]
+Across = Callable[[Upkeep, str, Upkeep, str, Terms, Trail | None, list[Chore]], Awaitable[Moved]]
 
 
 async def rename(
@@ -83,22 +84,23 @@ async def rename(
     target: Upkeep,
     new_name: str,
     terms: Terms,
+    across: Across,
     *,
     trail: Trail | None,
     program: Hashable,
     wait: bool,
 ) -> Entry | None:
-    """See `Directory.rename`."""
+    """See `Directory.rename`. Between two directories it goes by `across`."""
     target.cap.write_cap()
     freeing: list[Chore] = []
 
-    async def move() -> Moved:
+    async def attempt() -> Moved:
         if target.cap != source.cap:
-            return await _move(source, name, target, new_name, terms, trail, freeing)
+            return await across(source, name, target, new_name, terms, trail, freeing)
         return await pointing.rename_within(source, name, new_name, terms, program, freeing)
 
     try:
-        _, displaced = await move()
+        _, displaced = await attempt()
     except SameFile:
         return None
     except EntryExistsError:
@@ -115,7 +117,7 @@ async def rename(
             await _check_outside(target, moved)
         await unlinking.remove(target, new_name, seen=displaced, final=await has_nothing_to_restore(source, displaced))
         with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
-            await move()
+            await attempt()
     release(source, displaced, terms.in_use)
     await ended(freeing, wait)
     return displaced
@@ -130,6 +132,10 @@ class Change:
         self._ticket: Ticket | None = None
         self._judge: File | None = None
         """While it is held, it remembers the verdict. Rewrites that share a save would each ask for theirs in turn."""
+
+    def use(self, holder: Upkeep, name: str, ticket: Ticket) -> None:
+        """For a ticket that other files get before any row does. A failure then calls it off too."""
+        self._marked[holder], self._ticket = fold(name), ticket
 
     async def mark(self, holder: Upkeep, rows: Rows, row: Entry, move: Move) -> None:
         key, row, peers = fold(row.name), row.but(move=move), self._session.peers
@@ -205,13 +211,22 @@ async def carry_out(
     raise ConflictError(f"someone else keeps moving or changing {name!r}")
 
 
-async def _move(
-    source: Upkeep, name: str, target: Upkeep, new_name: str, terms: Terms, trail: Trail | None, freeing: list[Chore]
+async def move(
+    source: Upkeep,
+    name: str,
+    target: Upkeep,
+    new_name: str,
+    terms: Terms,
+    trail: Trail | None,
+    freeing: list[Chore],
+    *,
+    first: Callable[[Change], Awaitable[Ticket]] | None = None,
 ) -> Moved:
+    """Each attempt begins with `first`, which gives the ticket after marking whatever else is to share the verdict."""
     session = source.session
     moved: Moved | None = None
 
-    async def leave(change: Change, rows: Rows) -> tuple[Entry, Ticket]:
+    async def leave(change: Change, ticket: Ticket | None, rows: Rows) -> tuple[Entry, Ticket]:
         entry = tickets.next_attempt(found := terms.movable(await rows.found(name)))
         if terms.leaves_share is False and not found.may_have_left_share:
             entry = entry.but(private_serial=entry.serial)
@@ -219,7 +234,8 @@ async def _move(
             raise BeingUnsharedError(name)
         if legacy_marks.is_half_renamed(entry):
             raise legacy_renames.Unfinished(entry)
-        await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
+        if not ticket:
+            await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
         return origin.departing(rows, entry), ticket
@@ -241,7 +257,7 @@ async def _move(
         return plan
 
     async def prepare(change: Change) -> None:
-        entry, ticket = await source.edit(partial(leave, change))
+        entry, ticket = await source.edit(partial(leave, change, await first(change) if first else None))
         if legacy_marks.second_key(entry):
             await source.mend(entry)
             raise CalledOffError(name)

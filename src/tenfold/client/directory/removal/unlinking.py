@@ -122,15 +122,14 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
 async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
     """Doubts its hard links, by one walk if it can. That may be too long for an edit.
 
-    Returns its fingerprint, and its directories whose caps were handed out.
+    Returns its fingerprint, and what is to get a notice.
     """
     with suppress(TenfoldError):
         if top.counted:
             stamps = await stamps_under(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))
-            shared = [one.cap for one in stamps.values() if one.cap and one.cap.directory and one.given and one.counted]
-            return fingerprint_of(stamps), [] if top.register and await has_other_names(session, top) else shared
+            return fingerprint_of(stamps), await notices.due(session, stamps) if top.kind is Kind.DIRECTORY else []
     await doubt_names_under(session, top)
     return UNKNOWN, []
 

@@ -32,6 +32,7 @@ from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldEr
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.protocol.wire.features import PROTOCOL_6
 
 log = logging.getLogger(__name__)
 
@@ -298,9 +299,13 @@ def _watch(holder: Holder, row: Entry) -> None:
         chores.start(holder.cap, row.name, partial(watch, row.renaming.turn))
 
 
-async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False) -> Cap:
-    """Restores keep private content from whatever is noted as given, so a cap for others `must_note` it."""
+async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False, own_use: bool = False) -> Cap:
+    """Restores keep private content from whatever is noted as given, so a cap for others `must_note` it.
+
+    Release 0.7.0 would hand out a cap that is marked for `own_use` without taking that mark off.
+    """
     assert entry.cap
+    own_use &= entry.cap.directory and PROTOCOL_6 in holder.session.peers.groups.roster.features
     holder.session.chores.asides.forget(entry.cap)
     if isinstance(holder.cap, WriteCap) and (
         legacy_marks.is_half_renamed(entry) or legacy_renames.may_have_strays(entry)
@@ -316,12 +321,12 @@ async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False) -> 
             if cap := await lasting_cap(holder.session, now):
                 await rows.set(now.name, now.but(pointer_given=True))
                 return cap
-            await rows.set(now.name, now.but(given=True))
+            await rows.set(now.name, now.but(given=True, own_use=own_use and not now.is_shared))
         return None
 
     if entry.counted and isinstance(holder.cap, WriteCap):
         await holder.mend(entry)
-        if cap or not entry.given:
+        if cap or not entry.given or (entry.own_use and not own_use):
             with suppress(*[TenfoldError] * (not must_note)), preparing():
                 cap = await holder.edit(mark_given) or cap
         elif entry.kind is Kind.DIRECTORY:

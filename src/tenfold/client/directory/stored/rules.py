@@ -10,6 +10,7 @@ the same answer, so the change takes effect at that one save. Anyone who may wri
 | Change | The row has | It is done once | Until then the row counts as | Afterwards as |
 |---|---|---|---|---|
 | `MOVING` | a ticket, and is leaving | the verdict says so | itself | nothing |
+| | and is leaving, but for its copy | | itself | an entry of the trash |
 | | and is arriving | | nothing | itself |
 | | and is replaced | | itself | its heir |
 | `UNSHARING` | `next_cap` | its file is closed in favour of the copy | itself | the copy |
@@ -93,8 +94,13 @@ def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:
 def sides_of_move(row: Entry) -> tuple[Entry | None, Entry | None]:
     """What the name leads to before its move is done, and after."""
     assert row.move
-    bare = row.but(move=None)
+    bare = row.but(move=None, fingerprint=0) if leaves_a_copy(row) else row.but(move=None)
     return (None, bare) if row.move.role is Role.ARRIVING else (bare, row.move.heir)
+
+
+def leaves_a_copy(row: Entry) -> bool:
+    """Whether it is a copy that arrives elsewhere, while this very file goes to the trash."""
+    return bool(row.move and row.move.role is Role.LEAVING and row.serial and row.copied_serial == row.serial)
 
 
 def without_verdict(row: Entry) -> list[Entry]:
@@ -107,7 +113,7 @@ def without_verdict(row: Entry) -> list[Entry]:
     assert moved
     link = moved.without_caps().but(owned=False, register=0)
     if not (before and after):
-        return [link]
+        return [moved if leaves_a_copy(row) else link]
     assert row.move
     return [before, link.but(name=conflict_name(row.name, row.move.ticket.cap.index))]
 

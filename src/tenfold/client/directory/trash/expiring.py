@@ -10,8 +10,10 @@ from contextlib import suppress
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.links.removed_links import held_back
 from tenfold.client.directory.names import conflict_name
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.closing import reopen
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trash.emptying import discard
@@ -88,4 +90,5 @@ async def _bring_back(directory: Directory, item: Item) -> None:
     if item.how is How.SPENT or await directory.get(name):
         name = conflict_name(name, tagged_hash("conflict", item.entry.name.encode()))
     await reopen(directory.session, directory.cap)  # If it was removed too, it comes back in its turn.
+    await notices.lift(directory.session, Entry.for_cap("", directory.cap, owned=True))
     await Restoring(directory.session, item).put_back(directory, name)

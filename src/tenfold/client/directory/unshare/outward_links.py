@@ -12,6 +12,7 @@ from functools import partial
 from itertools import compress
 from typing import Literal
 
+from tenfold.client.directory.adding.successors import take_place_of
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
@@ -22,10 +23,8 @@ from tenfold.client.directory.trees.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.once import rekeyed
 from tenfold.errors import DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap
-from tenfold.format.sections import Tag
 
 log = logging.getLogger(__name__)
 
@@ -133,8 +132,7 @@ class _Copying:
     async def _copy_file(self, source: Entry, copy: Entry) -> Entry:
         async def fill(version: Snapshot, draft: Draft) -> None:
             await copy_content(version, draft)
-            keys = original.content_cap.read_cap().read_key, copy.write_cap.read_cap().read_key
-            draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
+            take_place_of(version, original.content_cap, copy.write_cap, draft)
 
         async def copy_version(version: Snapshot) -> Entry:
             with original.pinned(version):

@@ -25,6 +25,7 @@ from functools import partial
 from typing import NamedTuple, get_args
 
 from tenfold.client.api.conflicts import Conflicts
+from tenfold.client.directory.adding.successors import take_place_of
 from tenfold.client.directory.background.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -57,7 +58,6 @@ from tenfold.client.directory.unshare.sealing import Seal
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.once import rekeyed
 from tenfold.errors import (
     BadInputError,
     ConflictError,
@@ -442,10 +442,7 @@ class _Copy:
             if draft.base != self._known:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
-            draft.forgets = True
-            keys = self._old.cap.read_cap().read_key, self._cap.read_cap().read_key
-            draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
-            draft.sections |= {tag: version.header.section(tag) for tag in (Tag.REVIVAL, Tag.SIDE)}
+            take_place_of(version, self._old.cap, self._cap, draft)
             await conflicts.take_over(self._old.cap, version.header, displaced, draft)
             for cap in self._entry.pointers:
                 with suppress(NotFoundError):

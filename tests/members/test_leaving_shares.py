@@ -1,0 +1,148 @@
+"""No key leaves a share: a move out of one is a copy, and its original is closed and goes to the trash."""
+
+import pytest
+
+from tenfold.client.directory.errors import EntryExistsError, IntoItselfError, InTrashError
+from tests.members.household import Household, at_each_step, cut_off
+
+TREE = "mkdir team/d/e", "put team/d/f f", "put team/d/e/g g", "alias team team"
+BEFORE, AFTER = {"team/d/f": "f", "team/d/e/g": "g"}, {"d/f": "f", "d/e/g": "g"}
+
+
+async def keys_under(home, top):
+    return {cap.index for name, entry in (await home.entries()).items() if name.startswith(top) for cap in entry.caps}
+
+
+async def test_what_is_moved_out_of_a_shared_directory_is_closed_to_it():
+    home = await Household.make("mkdir shared", "put shared/wages blank")
+    kept = (await (home.session(member="sam").path((await home.cap("shared")).read_cap()) / "wages").entry()).cap
+    await home.do("mv shared/wages wages", "put wages secret")
+    assert await home.shown(kept) == "blank"
+    assert (await home.files(), await home.trash()) == ({"wages": "secret"}, ["shared/wages"])
+
+
+async def test_a_tree_leaves_a_share_with_its_modes_symlinks_links_and_hard_links():
+    home = await Household.make(*TREE, "save team/d/f saved", "ln team/d/f team/d/e/twin", "ln team/d/e team/d/link")
+    grid, old = home.session(), await keys_under(home, "team/d")
+    await home.path(grid, "team/d/symlink").symlink("f")
+    await home.path(grid, "team/d/e").set_attributes(mode=0o700)
+    await home.do("mv team/d d")
+    entries = await home.entries()
+    assert old.isdisjoint(await keys_under(home, "d"))
+    assert await home.files() == {"d/f": "saved", "d/e/g": "g", "d/e/twin": "saved"}
+    assert (entries["d/f"].cap, entries["d/link"].cap) == (entries["d/e/twin"].cap, entries["d/e"].cap)
+    assert (entries["d/symlink"].target, entries["d/e"].mode) == ("f", 0o700)
+
+
+@pytest.mark.parametrize("command", ["put old:f late", "put old:e/new late", "mkdir old:new", "mv old:f old:renamed"])
+async def test_the_original_of_a_moved_tree_takes_no_save_until_it_is_restored(command):
+    home = await Household.make(*TREE)
+    old = await home.cap("team/d")
+    await home.do("mv team/d d")
+    await home.session().aliases.add("old", old)
+    assert isinstance(await home.run(command, member="sam"), InTrashError)
+    await home.do("restore team/d")
+    assert await home.files() == BEFORE | AFTER
+    await home.do(command, member="sam")
+
+
+async def test_a_file_that_keeps_a_hard_link_in_the_share_stays_open_there():
+    home = await Household.make(*TREE, "ln team/d/f team/stays", "mv team/d d", "put team/stays later")
+    assert await home.files() == AFTER | {"team/stays": "later"}
+
+
+async def test_a_move_out_that_is_killed_at_any_step_leaves_one_whole_tree_that_takes_saves():
+    outcomes = set()
+    async for home in cut_off(TREE, "mv team/d d"):
+        files = await home.files()
+        assert files in (BEFORE, AFTER)
+        assert await home.trash() == ["team/d"] * (files == AFTER)
+        outcomes.add(top := "d" if files == AFTER else "team/d")
+        await home.do(f"put {top}/e/g later", f"put {top}/new new", *["mv team/d d"] * (top != "d"))
+        assert await home.files() == {"d/f": "f", "d/e/g": "later", "d/new": "new"}
+    assert len(outcomes) == 2
+
+
+async def test_a_killed_move_out_leaves_nothing_that_tidying_does_not_free():
+    async for home in cut_off(TREE, "mv team/d d"):
+        home.world.now_s += 2 * 86_400
+        await (grid := home.session()).directory(home.top).tidy()
+        await grid.chores.close()
+        copies = [data for data, _ in home.world.versions.values() if data == b"g"]
+        assert len(copies) == 1 + (await home.files() == AFTER)
+
+
+@pytest.mark.parametrize(
+    ("command", "changes"),
+    [
+        ("put old:e/g late", {"d/e/g": "late"}),
+        ("save old:f late", {"d/f": "late"}),
+        ("put old:e/new late", {"d/e/new": "late"}),
+        ("mv old:f old:e/f", {"d/f": None, "d/e/f": "f"}),
+    ],
+)
+async def test_a_colleagues_edit_during_a_move_out_is_in_the_copy_or_refused(command, changes):
+    refusals = set()
+    for steps in range(0, 1000, 3):
+        home = await Household.make(*TREE, seed=steps)
+        await home.session().aliases.add("old", (await home.entries())["team/d"].cap)
+        async with home.asleep("mv team/d d", steps, secret=b"") as mover:
+            if not mover.slept:
+                break
+            error = await home.run(command, member="sam")
+        refusals.add(type(error))
+        assert mover.error is None
+        assert await home.files() == (AFTER if error else {k: v for k, v in (AFTER | changes).items() if v})
+    assert refusals == {type(None), InTrashError}
+
+
+async def test_no_fresh_key_is_ever_written_into_the_share():
+    async def look(home):
+        team = (await home.entries())["team"].cap
+        return home.world.versions[team.index][0]
+
+    async for home, error, seen in at_each_step(("mkdir team", "put team/f f", "alias team team"), "mv team/f f", look):
+        assert error is None and (await home.entries())["f"].cap.index not in seen
+
+
+async def test_a_move_out_replaces_a_file_whose_cap_then_shows_the_copy():
+    home = await Household.make(*TREE, "put mine old")
+    mine = await home.cap("mine")
+    assert isinstance(await home.run("mv team/d/f mine"), EntryExistsError)
+    await home.do("force team/d/f mine")
+    assert (await home.shown(mine), sorted(await home.trash())) == ("f", ["mine", "team/d/f"])
+
+
+async def test_a_move_out_without_room_for_the_copy_changes_nothing():
+    home = await Household.make(*TREE, "fill team/d/big 3000000")
+    before, home.world.quotas["ann"] = await home.files(), home.world.used_bytes("ann") + 100_000
+    assert await home.run("mv team/d d")
+    assert (await home.files(), await home.trash()) == (before, [])
+    await home.do("put team/d/f later")
+
+
+async def test_a_directory_is_not_copied_into_itself_by_another_path():
+    home = await Household.make(*TREE, "alias inner team/d/e")
+    assert isinstance(await home.run("mv team/d inner:d"), IntoItselfError)
+    assert await home.files() == BEFORE
+
+
+async def test_a_members_alias_follows_what_they_move_out():
+    home = await Household.make(*TREE, "alias inner team/d/e", "mv team/d d", "put inner:g later")
+    assert (await home.files())["d/e/g"] == "later"
+
+
+@pytest.mark.parametrize("given", ["", "own:d", "short:", "own:"])
+@pytest.mark.parametrize("source", ["short:f", "own:d/f"])
+async def test_a_members_own_aliases_are_no_share_until_a_cap_is_handed_out(given, source):
+    home = await Household.make()
+    grid = home.session()
+    await grid.aliases.create("own"), await grid.aliases.create("other")
+    await home.do("mkdir own:d", "put own:d/f text")
+    await grid.aliases.add("short", await home.path(grid, "own:d").own_cap(), own_use=True)
+    old = (await home.path(grid, source).entry()).cap
+    if given:
+        await home.cap(given)
+    await home.do(f"mv {source} other:f")
+    assert ((await home.path(grid, "other:f").entry()).cap != old) == bool(given)
+    await grid.chores.close()
