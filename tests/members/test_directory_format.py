@@ -199,3 +199,12 @@ def test_the_specification_lists_every_key_and_section():
     stored = {(field.encode_name, field.name) for field in msgspec.structs.fields(_Stored)}
     assert {*re.findall(r"\| `(\w+)` \| `(\w+)`", keys)} == stored
     assert {*map(int, re.findall(r"\n\| (\d+) \| (?!Reserved)", sections))} == {*Tag}
+
+
+@pytest.mark.parametrize("forged", [slice(0, 64), slice(32, 64)])
+def test_a_writer_cannot_show_readers_another_child_than_writers_see(forged):
+    parent, child, other = WriteCap(bytes(32), directory=True), WriteCap(b"c" * 32), WriteCap(b"o" * 32)
+    raw = Entry.for_cap("f", child, owned=True).pack(parent)
+    raw = raw.replace(child.read_cap().body[forged], other.read_cap().body[forged])
+    for_writers, for_readers = (Entry.parse("f", raw, cap) for cap in (parent, parent.read_cap()))
+    assert for_writers.cap == for_readers.cap and not for_writers.counted

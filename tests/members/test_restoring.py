@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 from types import SimpleNamespace
 
 import pytest
@@ -160,3 +161,10 @@ async def test_the_servers_are_asked_the_time_again_after_an_outage_and_after_a_
     assert await clock.now_us(b"") == 1000 * 10**6
     date_s = 5000
     assert await clock.now_us(b"") == 5000 * 10**6
+
+
+async def test_a_restore_that_loses_a_race_with_emptying_names_the_file_and_no_label():
+    errors = []
+    async for _, error, _ in at_each_step(("put f text", "rm f"), "restore f", lambda home: home.run("empty .")):
+        errors += [str(error)] * bool(error)
+    assert errors and not [error for error in errors if re.search("[0-9a-f]{18}", error)]

@@ -1,7 +1,9 @@
 """What a cap shows after its file is replaced, and after it is taken back."""
 
 import asyncio
+import pty
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
@@ -16,6 +18,7 @@ from tenfold.format.caps import ReadCap, WriteCap
 from tenfold.protocol.wire.messages import Look
 from tests.cluster.raw import raw_member
 from tests.history.recorder import state_in
+from tests.live_grid import TENFOLD
 from tests.spec.validator import hash_of
 
 
@@ -320,3 +323,15 @@ def test_an_entry_that_carries_another_files_key_is_mended(shared_grid, grid, ro
     assert rows.count(key) == 1 and b"unkeyed" not in rows
     place = root / ("d/copy" if command.startswith("mv") else "copy")
     assert cli("get", place.entry().cap.read_cap()).stdout == data and place.info().mtime_ns == 77
+
+
+@pytest.mark.parametrize(("typed", "options", "code"), [("no", [], 4), ("\nyes", [], 0), ("no", ["--yes"], 0)])
+def test_unshare_asks_at_a_terminal_before_it_erases_history(shared_grid, root, typed, options, code):
+    (root / "f").create(b"first").replace(b"second")
+    keyboard, terminal = pty.openpty()
+    with open(keyboard, "wb", 0) as keys, open(terminal) as stdin:
+        keys.write(f"{typed}\n".encode())
+        command = [*TENFOLD, "unshare", f"{root.cap()}/f", "--home", shared_grid.home, *options]
+        result = subprocess.run(command, stdin=stdin, capture_output=True)
+    assert (result.returncode, b"erases the earlier versions" in result.stderr) == (code, not options)
+    assert len((root / "f").history()) == (2 if code else 1)

@@ -188,7 +188,7 @@ def test_a_read_cap_mounts_read_only(start_mount, shared_grid, root):
     (root / "sub").mkdir()
     (root / "sub/file").create(b"words")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
-    assert sh("flock -s sub/file cat sub/file", mount.path) == "words"
+    assert sh("cat sub/file", mount.path) == "words"
     for script in ("echo x >> sub/file", "touch new", "rm sub/file", "chmod 600 sub/file", "mv sub other"):
         assert "Read-only file system" in sh(script, mount.path, code=1)
 

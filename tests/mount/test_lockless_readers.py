@@ -199,13 +199,14 @@ def test_a_reader_that_could_also_write_gets_one_version_or_an_error(here, root,
         assert set(start + reader.read(rest)) == set(OLD)
 
 
-def test_an_exclusive_lock_that_would_exclude_no_other_device_is_refused(shared_grid, start_mount, root):
+@pytest.mark.parametrize("kind", [fcntl.LOCK_EX, fcntl.LOCK_SH])
+def test_an_flock_that_would_exclude_no_other_device_is_refused(shared_grid, start_mount, root, kind):
     (root / "file").create(b"text")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
     with open(mount / "file", "rb") as file:
         with pytest.raises(OSError, match=os.strerror(errno.ENOLCK)):
-            fcntl.flock(file, fcntl.LOCK_EX)
-        fcntl.flock(file, fcntl.LOCK_SH)
+            fcntl.flock(file, kind)
+        fcntl.lockf(file, fcntl.LOCK_SH)
 
 
 @pytest.mark.parametrize("end", ["unlocks", "is killed"])
@@ -216,10 +217,10 @@ def test_a_read_caps_lock_waits_for_a_writer_that_has_saved_half(shared_grid, st
     fcntl.flock(writer, fcntl.LOCK_EX)
     writer.write(b"40"), os.fsync(writer)
     with pytest.raises(BlockingIOError):
-        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        fcntl.lockf(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
     writer.write(b" 60"), os.fsync(writer)
     fcntl.flock(writer, fcntl.LOCK_UN) if end == "unlocks" else writing.stop(signal.SIGKILL)
-    fcntl.flock(reader, fcntl.LOCK_SH)
+    fcntl.lockf(reader, fcntl.LOCK_SH)
     assert reader.read() == b"40 60"
 
 
@@ -232,23 +233,22 @@ def test_duckdb_reads_through_a_read_cap_beside_a_writer(shared_grid, start_moun
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read cap cannot take the lease")
-def test_a_shared_lock_on_a_read_only_mount_waits_for_another_devices_writer(shared_grid, start_mount, here, root):
+def test_a_shared_fcntl_lock_on_a_read_only_mount_waits_for_another_devices_writer(
+    shared_grid, start_mount, here, root
+):
     (root / "file").create(b"text")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
     with open(here / "file", "r+b") as writer, open(mount / "file", "rb") as reader:
-        fcntl.flock(writer, fcntl.LOCK_EX)
+        fcntl.lockf(writer, fcntl.LOCK_EX)
         with pytest.raises(OSError):
-            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            fcntl.lockf(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open does not show that it relies on a lock")
-def test_a_child_of_its_holder_reads_no_half_of_a_later_change(shared_grid, start_mount, here, root, opened):  # noqa: F811
+def test_a_command_under_flock_is_not_run_on_a_read_only_mount(shared_grid, start_mount, root):
     (root / "file").create(b"50 50")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
-    fcntl.flock(opened(mount / "file", "rb"), fcntl.LOCK_SH)
-    fcntl.flock(writer := opened(here / "file"), fcntl.LOCK_EX)
-    writer.write(b"40"), os.fsync(writer)
-    assert sh("cat file || true", mount.path) != "40 50"
+    said = sh("! flock -s file cat file 2>&1", mount.path)
+    assert os.strerror(errno.ENOLCK) in said and "50" not in said
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not tell the mount of it")

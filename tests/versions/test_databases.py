@@ -184,10 +184,7 @@ async def test_without_history_a_log_comes_back_if_the_trash_has_no_other_databa
     assert {*await texts(root)} == {"db", "db-wal"}
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own database has left no trace")
-
-
-@pytest.mark.parametrize("aside", ["broken", pytest.param("d/broken", marks=NO_TRACE)])
+@pytest.mark.parametrize("aside", ["broken", "d/broken"])
 @on_device()
 async def test_without_history_no_log_comes_back_beside_a_database_that_has_swapped_names_with_its_own(
     world, grid, aside

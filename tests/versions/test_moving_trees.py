@@ -7,7 +7,7 @@ import pytest
 
 from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Walk
-from tenfold.errors import RefusedError
+from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
 from tests.versions.helpers import contents, on_device, texts, tree
 
 
@@ -29,10 +29,17 @@ def dodging(grid, top, moves):
         yield
 
 
-EVERY_WALK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no walk has met it")
+@pytest.mark.parametrize("job", ["forget_history", "empty_trash", "cap"])
+@on_device()
+async def test_a_search_of_a_tree_that_keeps_changing_fails_until_the_tree_is_still(world, grid, job):
+    top = await tree(grid, "top/a/b/d/f") / "top"
+    with dodging(grid, top, 4), pytest.raises(TenfoldError, match="keeps changing") as raised:
+        await getattr(top, job)()
+    assert isinstance(raised.value, OutcomeUnknownError) == (job != "cap")
+    await getattr(top, job)()
 
 
-@pytest.mark.parametrize("moves", [1, 2, pytest.param(4, marks=EVERY_WALK)])
+@pytest.mark.parametrize("moves", [1, 2])
 @on_device()
 async def test_its_history_is_forgotten(world, grid, moves):
     top = await tree(grid, "a/b/d/f")

@@ -407,3 +407,17 @@ async def test_a_tree_expires_with_files_that_were_deleted_before_and_after_its_
     assert (await root.trash(), await root.entries()) == ([], [])
     with pytest.raises(DeletedError):
         await alive.read()
+
+
+@pytest.mark.parametrize("clock_s", [-3600, 3600])
+@on_device()
+async def test_a_tree_expires_whatever_the_clock_that_deleted_its_files(world, grid, clock_s):
+    root, deleter = await tree(grid, "junk/a", "junk/b", "junk/c"), world.device()
+    one, other = [(await (root / "junk" / name).entry()).cap for name in "ab"]
+    deleter.skew_s = clock_s
+    await deleter.run(deleter.grid.file(one).delete())
+    await (root / "junk").remove(recursive=True)
+    await deleter.run(deleter.grid.file(other).delete())
+    await root.trash()
+    await later(world, 31)
+    assert (await root.trash(), await root.entries()) == ([], [])

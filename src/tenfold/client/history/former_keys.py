@@ -25,7 +25,6 @@ from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.history.reverting import changed_chunks
 from tenfold.errors import NotFoundError, RefusedError, vouched
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
-from tenfold.protocol.wire.features import HISTORY
 
 if TYPE_CHECKING:
     from tenfold.client.directory.path import GridPath
@@ -99,12 +98,13 @@ class _Tree(NamedTuple):
         walk = Walk(session, links=links)
         if (cap := top.write_cap).directory:
             await (walk.despite_moves(cap) if despite_moves else walk.through([Place.of(cap)]))
+            walk.check_settled()
         entries = [("" if top.write_cap.directory else top.name, top), *((one.path, one.entry) for one in walk.items)]
         return cls(entries, [edge.entry for edge in walk.hidden if not edge.entry.register])
 
 
 async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool) -> list[Former]:
-    if not (isinstance(top.cap, WriteCap) and HISTORY in session.peers.groups.roster.features):
+    if not isinstance(top.cap, WriteCap):
         return []
     tree, keepers = await _Tree.of(session, top, links=links, despite_moves=True), dict[Cap, str]()
     for path, entry in tree.entries:

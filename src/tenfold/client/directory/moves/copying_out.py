@@ -37,7 +37,7 @@ from tenfold.client.directory.renames.pointers import CalledOffError, Moved, Sam
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored import rules
 from tenfold.client.directory.stored.rows import Rows, check_replaceable
-from tenfold.client.directory.trash.fingerprints import Seen, fingerprint_of, stamps_under
+from tenfold.client.directory.trash.fingerprints import Seen, fingerprint_of, stamps_at_removal
 from tenfold.client.directory.unshare import sealing
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write import removed
@@ -198,7 +198,7 @@ class _Copy:
 
     async def fingerprint(self, top: Entry) -> int:
         """Of the very versions that were copied."""
-        return fingerprint_of(await stamps_under(self._session, top, self._seen)) if top.counted else 0
+        return fingerprint_of(await stamps_at_removal(self._session, top, self._seen)) if top.counted else 0
 
     async def check_hard_links(self) -> None:
         """Whoever makes another from now on saves a closed directory or the marked row, and so calls the move off."""

@@ -21,7 +21,7 @@ from tenfold.client.directory.renames.pointers import InUse, trash, unused
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows, removal_time_us
 from tenfold.client.directory.trash.filing import doubt_names_under
-from tenfold.client.directory.trash.fingerprints import UNKNOWN, fingerprint_of, stamps_under, take_fingerprint
+from tenfold.client.directory.trash.fingerprints import UNKNOWN, fingerprint_of, stamps_at_removal, take_fingerprint
 from tenfold.client.directory.trash.trashed import How
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
@@ -126,7 +126,7 @@ async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
     """
     with suppress(TenfoldError):
         if top.counted:
-            stamps = await stamps_under(session, top)
+            stamps = await stamps_at_removal(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))
             return fingerprint_of(stamps), await notices.due(session, stamps) if top.kind is Kind.DIRECTORY else []

@@ -39,10 +39,6 @@ def noting_name(entry: Entry) -> Entry:
     return entry.but(former_names=tuple(dict.fromkeys((_hashed(entry.name), *entry.former_names)))[:_MAX_FORMER_NAMES])
 
 
-def was_named(entry: Entry, name: str) -> bool:
-    return _hashed(name) in entry.former_names
-
-
 def departing(rows: Rows, entry: Entry) -> Entry:
     """Leaves the entry's signatures behind, and returns it without. One that leaves a trash keeps them."""
     if entry.first_edits:

@@ -109,6 +109,8 @@ async def _empty(session: Session, directory: WriteCap, *, is_repeat: bool) -> N
     for refusal in held.values():
         with finishing(f"the trash is emptied but for {len(held)} of its entries", lambda: is_repeat or bool(going)):
             raise refusal
+    with finishing("only some of the trash may be emptied"):
+        walk.check_settled()
 
 
 async def _free_for_good(session: Session, edge: Edge) -> None:

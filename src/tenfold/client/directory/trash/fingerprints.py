@@ -70,6 +70,12 @@ async def stamps_under(session: Session, top: Entry, seen: Seen | None = None) -
     return found
 
 
+async def stamps_at_removal(session: Session, top: Entry, seen: Seen | None = None) -> dict[Stamp, Entry]:
+    """In a tree, a file that was deleted by its cap counts as it last was. So it does not matter when that happened."""
+    stamps = await stamps_under(session, top, seen := {} if seen is None else seen)
+    return await _undeleted(session, stamps, seen) if top.kind is Kind.DIRECTORY else stamps
+
+
 def fingerprint_of(stamps: Iterable[Stamp]) -> int:
     """It is never 0 or `UNKNOWN`."""
     value, in_order = 1, sorted(stamps)
@@ -82,7 +88,7 @@ def fingerprint_of(stamps: Iterable[Stamp]) -> int:
 async def take_fingerprint(session: Session, entry: Entry) -> int:
     """What is out of reach must not keep the entry from being removed."""
     with suppress(TenfoldError):
-        return fingerprint_of(await stamps_under(session, entry)) if entry.counted else 0
+        return fingerprint_of(await stamps_at_removal(session, entry)) if entry.counted else 0
     return UNKNOWN
 
 
@@ -96,10 +102,7 @@ async def has_new_work(session: Session, entry: Entry, since_us: int, seen: Seen
     stamps = await stamps_under(session, entry, seen := {} if seen is None else seen)
     if entry.fingerprint and not legacy_marks.is_stamped(entry):
         if fingerprint_of(stamps) != entry.fingerprint:  # A deletion by cap is no new work.
-            pasts = []
-            for after_us in {0, since_us}:  # The fingerprint lacks the files that were deleted before it was taken.
-                as_removed = await each(stamps.items(), partial(_before_deletion, session, seen, after_us), _AT_ONCE)
-                pasts.append(dict(zip(as_removed, stamps.values(), strict=True)))
+            pasts = stamps, await _undeleted(session, stamps, seen)
             stamps = min(pasts, key=lambda past: fingerprint_of(past) ^ entry.fingerprint)
         own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
     else:
@@ -148,13 +151,18 @@ def _saved(stamp: Stamp, stat: Stat) -> Stamp:
     return stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
 
 
-async def _before_deletion(session: Session, seen: Seen, after_us: int, one: tuple[Stamp, Entry]) -> Stamp:
+async def _undeleted(session: Session, stamps: dict[Stamp, Entry], seen: Seen) -> dict[Stamp, Entry]:
+    before = await each(stamps.items(), partial(_before_deletion, session, seen), _AT_ONCE)
+    return dict(zip(before, stamps.values(), strict=True))
+
+
+async def _before_deletion(session: Session, seen: Seen, one: tuple[Stamp, Entry]) -> Stamp:
     stamp, entry = one
     if entry.counted and entry.kind is Kind.FILE and seen.get(entry.cap) is None:
         try:
             await session.file(entry.write_cap).stat()
         except NotFoundError as error:
-            size, saved_us = error.last if isinstance(error, DeletedError) and error.deleted_us >= after_us else (0, 0)
+            size, saved_us = error.last if isinstance(error, DeletedError) else (0, 0)
             return stamp._replace(size=size, saved_ns=min(saved_us * 1000, (1 << 63) - 1)) if size else stamp
     return stamp
 

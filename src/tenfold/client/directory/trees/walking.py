@@ -5,7 +5,6 @@ removed from it. A tree that was removed whole is one entry there. One that was 
 for each name, in the trashes of directories that are now empty, and each of those is an entry in the trash above it.
 """
 
-import logging
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -22,10 +21,16 @@ from tenfold.client.directory.trash.filing import file_and_drop
 from tenfold.client.directory.trash.missing_trash import check_never_made
 from tenfold.client.directory.trash.trashed import EARLIER, How, Label, entry_for, is_bound_for_trash, trash_cap
 from tenfold.client.directory.trees.nesting import Edge
-from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
+from tenfold.errors import (
+    BygoneError,
+    ConflictError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+    UnvouchedError,
+)
 from tenfold.format.caps import Cap, WriteCap
-
-log = logging.getLogger(__name__)
 
 _FURTHER_WALKS = 3
 
@@ -142,6 +147,7 @@ class Walk:
         self.outage: UnavailableError | None = None
         """Why something was skipped that a later walk may be able to read."""
         self.no_trace: NoTraceError | None = None
+        self._is_unsettled = False
         self._session, self._links, self._skipping = session, links, skipping
         self._seen: set[WriteCap] = set()
         self._with_other_names: set[WriteCap] = set()
@@ -209,8 +215,13 @@ class Walk:
                 self.places.setdefault(item.place.trash, []).append(item)
             await self.into(missed)
             last = again
-        log.warning("the tree keeps changing, so anything that keeps being moved within it may be missed")
+        self._is_unsettled = True
         return self
+
+    def check_settled(self) -> None:
+        """Raises if `despite_moves` may have missed something. An erasure first does what it can."""
+        if self._is_unsettled:
+            raise ConflictError("the tree keeps changing, so something may have been missed; repeat the command")
 
     async def into(self, items: list[Item]) -> "Walk":
         """Adds all that is under these."""
