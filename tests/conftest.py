@@ -11,7 +11,7 @@ import pytest
 from tenfold.grid import ports
 from tests.live_grid import LiveGrid
 
-pytest_plugins = ["tests.slow"]
+pytest_plugins = ["tests.slow", "tests.unguarded"]
 
 _DAY_S, _LONGEST_TEST_S = 86_400, 300
 

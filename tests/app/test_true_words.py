@@ -223,11 +223,13 @@ def test_deleting_a_file_that_is_not_kept_here_makes_room_at_once(shared_grid, c
     ann.click("Files", "archive", "Delete: old", "Move to the trash", "Status"), ann.sees("All is saved", "h1")
 
 
-def test_what_is_moved_out_of_a_share_can_be_unshared(ann):
+def test_what_is_moved_out_of_a_share_gets_new_keys(ann):
     put(ann, {"team/my own/pay": b"pay"}), ann.cli("cap", "read", "home:team"), put(ann, {"later": b""})
     ann.has("team/my own/pay", b"pay"), ann.has("later", b""), ann.sees("All is saved", "h1")
-    (ann.top / "team/my own").rename(ann.top / "my own")
-    ann.click("Stop sharing it", "Stop sharing"), ann.sees("“my own” is no longer shared")
+    kept = ann.cli("cap", "read", "home:team/my own/pay").text
+    (ann.top / "team/my own").rename(ann.top / "my own"), (ann.top / "my own/pay").write_bytes(b"secret")
+    wait_for(lambda: ann.cli("get", "home:my own/pay", code=None).stdout == b"secret")
+    assert ann.cli("get", kept).stdout == b"pay"
 
 
 def test_a_new_key_is_taken_up_with_no_restart(make_grid, computer):

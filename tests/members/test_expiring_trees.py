@@ -61,6 +61,7 @@ def test_the_model_needs_each_rule_and_no_more(without):
     [["rm-r t"], ["rm t/d/f", "rm-r t"], ["rm-r t/d", "rm t/other", "rm t"], ["ln t/d/f t/l", "rm-r t"]],
     ids=" ".join,
 )
+@pytest.mark.usefixtures("no_notices")
 async def test_a_save_at_any_step_comes_back(removal, dies):
     for steps in itertools.count():
         home, _, file = await due(steps, *removal)
@@ -78,6 +79,7 @@ async def test_a_save_at_any_step_comes_back(removal, dies):
     assert steps > 10
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("name", ["f", "new"])
 async def test_so_does_a_file_that_is_made_in_the_tree(name):
     for steps in itertools.count():
@@ -92,6 +94,7 @@ async def test_so_does_a_file_that_is_made_in_the_tree(name):
     assert steps > 10
 
 
+@pytest.mark.usefixtures("no_notices")
 async def test_one_that_is_made_and_removed_meanwhile_has_its_own_30_days():
     for steps in itertools.count():
         home, directory, _ = await due(steps, "rm-r t")
@@ -104,6 +107,7 @@ async def test_one_that_is_made_and_removed_meanwhile_has_its_own_30_days():
     assert steps > 10
 
 
+@pytest.mark.usefixtures("no_notices")
 async def test_a_tree_that_had_no_room_in_the_trash_keeps_a_save_as_it_gives_way():
     for steps in itertools.count():
         home = await Household.make(*TREE, f"fill t/big {OVERDRAFT_BYTES + 99_000}", seed=steps)
@@ -133,6 +137,7 @@ async def test_an_untouched_tree_goes_whole_though_another_session_finishes_that
         assert home.world.stored <= {cap.index for cap in lists}
 
 
+@pytest.mark.usefixtures("no_notices")
 async def test_a_session_that_wakes_up_late_takes_nothing_from_a_tree_that_has_come_back():
     for steps in itertools.count():
         home, _, file = await due(steps, "rm-r t")
@@ -144,6 +149,7 @@ async def test_a_session_that_wakes_up_late_takes_nothing_from_a_tree_that_has_c
     assert steps > 10
 
 
+@pytest.mark.usefixtures("no_notices")
 async def test_emptying_the_trash_also_ends_what_a_dead_expiry_would_have_kept():
     for steps in itertools.count():
         home, _, file = await due(steps, "rm-r t")

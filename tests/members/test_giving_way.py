@@ -104,6 +104,7 @@ async def test_a_restore_at_a_full_quota_deletes_nothing(removal, name):
     assert "older" in await home.trash()
 
 
+@pytest.mark.usefixtures("no_notices")
 async def test_a_removed_directory_that_has_an_alias_does_not_give_way():
     first = "mkdir project", "alias work project", "fill junk 700000", "rm-r project", "rm junk", "fill work:day 900000"
     home = await Household.make(*first)
@@ -112,6 +113,7 @@ async def test_a_removed_directory_that_has_an_alias_does_not_give_way():
     assert await home.trash() == ["project"]
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("size", [0, 20_000])
 async def test_a_removed_directory_does_not_give_way_to_a_save_into_it(size):
     home = await Household.make("mkdir project", "fill project/day 900000", "fill junk 700000")

@@ -1,8 +1,12 @@
 """No key leaves a share: a move out of one is a copy, and its original is closed and goes to the trash."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from tenfold.client.directory.errors import EntryExistsError, IntoItselfError, InTrashError
+from tenfold.client.directory.removal import notices
 from tests.members.household import Household, at_each_step, cut_off
 
 TREE = "mkdir team/d/e", "put team/d/f f", "put team/d/e/g g", "alias team team"
@@ -146,3 +150,35 @@ async def test_a_members_own_aliases_are_no_share_until_a_cap_is_handed_out(give
     await home.do(f"mv {source} other:f")
     assert ((await home.path(grid, "other:f").entry()).cap != old) == bool(given)
     await grid.chores.close()
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("rival", ["mv team/d other", "mv team/d/e e", "mv mine team/d/e/mine", "mv team mine:team"])
+async def test_a_move_out_that_races_with_another_move_leaves_each_file_once(seed, rival):
+    home = await Household.make(*TREE, "mkdir mine", "put mine/h h", "alias mine mine", seed=seed)
+    await asyncio.gather(home.run("mv team/d mine/d"), home.run(rival, member="sam"))
+    assert sorted((await home.files()).values()) == ["f", "g", "h"]
+
+
+@pytest.mark.parametrize("removal", ["rm-r team", "rm-r team/d"])
+@pytest.mark.parametrize("command", ["put d:f late", "put d:e/g late", "put d:e/new late", "put link late"])
+async def test_what_a_cap_leads_to_takes_no_save_in_the_trash(removal, command):
+    home = await Household.make(*TREE, "alias d team/d", "alias f team/d/f", "ln f: link", removal)
+    assert isinstance(await home.run(command, member="sam"), InTrashError)
+    await home.do(f"restore {removal.split()[1]}")
+    await home.do(command, member="sam")
+    assert "late" in (await home.files()).values()
+
+
+@pytest.mark.parametrize("removal", [["rm f"], ["rm f", "put f new"]])
+async def test_a_removed_file_takes_no_save_by_its_cap(removal):
+    home = await Household.make("put f text", "alias f f", *removal)
+    assert isinstance(await home.run("put f: late"), InTrashError)
+
+
+async def test_a_restore_lifts_a_notice_that_was_left_on_a_name_in_use():
+    home = await Household.make(*TREE, "rm-r team")
+    with mock.patch.object(notices, "_lift", mock.AsyncMock()):  # As release 0.7.0, for files.
+        await home.do("restore team")
+    assert isinstance(await home.run("put team/d/f late"), InTrashError)
+    await home.do("restore team", "put team/d/f late")

@@ -100,6 +100,7 @@ async def test_a_directory_is_not_moved_into_itself_through_a_link_or_an_alias(c
     await forest.assert_all_can_be_freed()
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("filed", [False, True])
 async def test_a_directory_is_not_moved_into_one_that_is_in_its_trash(filed):
     forest = await Forest.make(0)
@@ -138,6 +139,7 @@ async def test_a_link_does_not_take_the_place_of_the_empty_directory_that_it_lea
     ],
     ids="; ".join,
 )
+@pytest.mark.usefixtures("plain_moves")
 async def test_moves_into_each_other_drop_nothing_and_leave_no_ring(commands, cut):
     succeeded = 0
     for seed in range(60):
@@ -148,6 +150,7 @@ async def test_moves_into_each_other_drop_nothing_and_leave_no_ring(commands, cu
     assert succeeded > 20
 
 
+@pytest.mark.usefixtures("plain_moves")
 async def test_a_move_that_died_does_not_stand_in_the_way_of_the_opposite_one():
     for steps in itertools.count():
         forest = await Forest.make(steps)
@@ -171,6 +174,7 @@ async def test_a_row_that_a_dead_move_left_does_not_close_a_ring():
             break
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("seed", range(40))
 async def test_random_histories(seed):
     forest = await Forest.make(seed)

@@ -81,6 +81,7 @@ async def test_both_names_expire_together():
     assert not holding(home)
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("ending", ["final", "unshare"])
 async def test_a_link_in_a_colleagues_private_trash_does_not_keep_the_caps_alive(ending):
     home = await Household.make(f"put f {OLD}")

@@ -307,6 +307,7 @@ async def revive(home, cap, version, *, reach):
     await grid.chores.close()
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("name", ["d", "d/f"])
 @pytest.mark.parametrize(("removed", "reach"), [("inbox", "."), ("archive", "."), ("inbox", "inbox")])
 async def test_a_name_that_had_been_moved_away_does_not_own_its_file(name, removed, reach):
@@ -360,6 +361,7 @@ async def away_and_back_unknown():
     return await home.shown(cap)
 
 
+@pytest.mark.usefixtures("plain_moves")
 async def test_the_member_is_told_of_a_name_that_has_become_a_link(caplog):
     await away_and_back_unknown()
     assert caplog.messages[-2:] == [

@@ -150,6 +150,7 @@ async def test_also_if_that_one_was_the_last_in_use_when_it_went_there():
     assert await home.trash() == ["f", "old/f"]
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("first", [["put old/f text", "ln gone:f f"], ["put f text", "ln f gone:f"]], ids=["out", "in"])
 async def test_also_if_the_link_was_made_through_an_alias_of_a_removed_tree(first):
     home = await Household.make("mkdir old", "alias gone old", first[0], "rm-r old", first[1], "rm f")

@@ -233,9 +233,7 @@ def test_duckdb_reads_through_a_read_cap_beside_a_writer(shared_grid, start_moun
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read cap cannot take the lease")
-def test_a_shared_fcntl_lock_on_a_read_only_mount_waits_for_another_devices_writer(
-    shared_grid, start_mount, here, root
-):
+def test_a_shared_fcntl_lock_on_a_read_only_mount_waits_for_a_writer(shared_grid, start_mount, here, root):
     (root / "file").create(b"text")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
     with open(here / "file", "r+b") as writer, open(mount / "file", "rb") as reader:

@@ -102,6 +102,7 @@ async def save_through(home, cap):
     return True
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("removal", [["rm d/f"], ["ln d/f l", "final l", "rm d/f"], ["rm-r d"]], ids=" ".join)
 @pytest.mark.parametrize("command", ["list .", "fill big 4000"])
 async def test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept(removal, command):

@@ -292,7 +292,6 @@ def test_a_notice_that_was_never_lifted_does_not_stop_the_owners_folder(b, share
     assert b.files() == THEIRS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only directories get a notice")
 def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, root, shared):
     (root / "ledgers").remove(recursive=True)
     run("ln", (shared / "sums").cap(), f"{a.cap}/sums", "--home", a.home), a.once()

@@ -15,9 +15,6 @@ from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a save goes by the file's key and version, and a move changes neither"
-)
 async def test_no_save_follows_a_file_that_is_moved_out_after_the_last_check(a, root, monkeypatch):
     async def move_and_replace(*arguments, **options):
         (root / "team/f").rename(root / "private")

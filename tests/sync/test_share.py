@@ -75,16 +75,20 @@ async def test_a_move_out_during_a_long_upload_stops_the_save(a, root, team, mon
     assert (team / name).open().read() == mine
 
 
-def test_a_move_out_of_a_shared_directory_in_the_folder_warns_until_it_is_unshared(a, root, team):
+@pytest.mark.parametrize("editor", ["", "this device", "a colleague"])
+def test_a_move_out_of_a_shared_directory_in_the_folder_gives_new_keys_and_no_conflict(a, root, team, editor):
     (team / "drafts").cap()
-    a.start()
-    change(a, "mv other drafts/ && mv drafts/g drafts/h && mv drafts/deep mine")
-    wait_for(lambda: a.status().get("warnings"))
-    (warning,) = a.status()["warnings"]
-    assert "a cap of CAP/team/drafts may" in warning and warning.endswith("tenfold unshare CAP/team/mine")
-    (team / "mine").unshare()
-    a.write({"mine/f": b"new"})
-    wait_for(lambda: not a.status()["warnings"])
+    kept, inode = (team / "drafts/deep/f").open(), (a / "drafts/deep/f").stat().st_ino
+    if editor == "a colleague":
+        kept.replace(b"theirs\n")
+    change(a, "mv drafts/deep mine" + " && echo mine > mine/f" * (editor == "this device"))
+    a.once(), a.once()
+    text = {"": b"old", "this device": b"mine\n", "a colleague": b"theirs\n"}[editor]
+    assert a.files() == {"mine/f": text, "drafts/g": b"old too", "other": b"other"}
+    assert (team / "mine/f").open().read() == text
+    assert editor or (a / "mine/f").stat().st_ino == inode
+    a.write({"mine/f": b"secret"}), a.once()
+    assert kept.read() == (text if editor == "a colleague" else b"old")
 
 
 async def test_what_is_written_after_a_move_out_is_not_fetched(a, root, team):

@@ -222,6 +222,7 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
     assert await texts(shared) == before and len(await shared.trash()) < 9
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("is_noted", [True, False])
 @on_device()
 async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(world, grid, is_noted, monkeypatch):

@@ -174,13 +174,15 @@ async def test_nor_does_it_help_to_have_had_the_name_before_the_logs_own_databas
 
 
 @on_device()
-async def test_without_history_a_log_comes_back_if_the_trash_has_no_other_database_of_its_name(world, grid):
+async def test_without_history_a_log_comes_back_beside_a_renamed_database_only_by_name(world, grid):
     root = await tree(grid, "first", "db-wal")
     await (root / "first").put(SQLITE)
     await (root / "first").rename(root / "db")
     await (root / "db-wal").remove()
     await root.forget_history()
     await root.restore(everything=True)
+    assert {*await texts(root)} == {"db"}
+    await (root / "db-wal").restore()
     assert {*await texts(root)} == {"db", "db-wal"}
 
 

@@ -1,6 +1,6 @@
 """No cap is given out through whose history its holder could open what lives elsewhere."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import count
 from unittest import mock
@@ -9,7 +9,6 @@ import pytest
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NoSuchEntryError
-from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.renames import pointers
 from tenfold.client.directory.stored.btree import scan
@@ -174,9 +173,10 @@ async def test_a_removed_link_comes_back_whatever_a_shut_out_writer_does_to_its_
     assert await texts(other) == {"g": b"d/f"}
 
 
-async def move_unnoted(path, target):
-    """As release 0.6.0 does."""
-    await (await path.holder()).rename(path.name, await target.holder(), target.name, wait=True)
+async def move_unnoted(path, target, leaves_share=None):
+    """As release 0.6.0 does, or with `leaves_share` as 0.7.0 does."""
+    holder = await path.holder()
+    await holder.rename(path.name, await target.holder(), target.name, leaves_share=leaves_share, wait=True)
 
 
 @pytest.mark.parametrize("is_noted", [True, False])
@@ -188,9 +188,9 @@ async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_s
     await (root / "shared/d/form").create(b"form")
     sams = await (grid.path(await (root / "shared").read_cap()) / "d/form").open()
     await (root / "d").mkdir()
-    await (GridPath.rename if is_noted else move_unnoted)(root / "shared" / moved, root / moved)
-    await (root / "d/form").rename(root / "pay")
-    with pytest.raises(RefusedError, match="caps of its own"):
+    await move_unnoted(root / "shared" / moved, root / moved, is_noted or None)
+    await (root / "d/form").rename(root / "pay")  # Out of a directory that has left a share, this is a copy.
+    with nullcontext() if moved == "d" else pytest.raises(RefusedError, match="caps of its own"):
         await name.restore(at=then)
     await (root / "pay").restore_to(then)
     assert (await sams.read(), (await texts(root))["pay"]) == (b"form", b"pay")

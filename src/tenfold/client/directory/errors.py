@@ -78,8 +78,8 @@ class ReplacedError(ConflictError):
 class InTrashError(RefusedError):
     def __init__(self) -> None:
         super().__init__(
-            "it has been removed or moved out of its shared directory, so nothing was saved; whoever may write that"
-            " directory can bring it back with 'tenfold trash restore'"
+            "nothing was saved, since it is in a trash: it was removed, or moved out of a share; its owner's"
+            " 'tenfold trash restore' can bring it back"
         )
 
 

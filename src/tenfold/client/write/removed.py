@@ -10,17 +10,18 @@ A restore takes both off.
 """
 
 import asyncio
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from typing import TYPE_CHECKING
 
-from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.errors import InTrashError, preparing
 from tenfold.client.write.draft import Draft
 from tenfold.errors import UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import Verdict
+from tenfold.net.host import Host
 
 if TYPE_CHECKING:
     from tenfold.client.api.file import File
@@ -28,33 +29,49 @@ if TYPE_CHECKING:
 TRASHED, ENDING = b"\1", b"\2"
 """The two notices: it is in a trash, or it is a directory whose names are being freed."""
 _PAUSES_FOR_MOVER_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
-"""Without them, a busy appender would call off every attempt of a mover on a slower line."""
+"""Without them, a busy appender would call off every attempt of a mover on a slower line.
+
+Where a round trip is very short, so are the first pauses.
+"""
 
 
 def moved_out_section(cap: WriteCap, verdict: WriteCap) -> bytes:
     return _masked(verdict.body, cap)
 
 
-async def is_moved_out(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"]) -> bool:
+async def is_moved_out(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host) -> bool:
     """If not, the draft loses the section of a move that has been called off."""
     section = draft.sections.get(Tag.MOVED_OUT, b"")
-    if len(section) == KEY_BYTES and await call_off(opener(WriteCap(_masked(section, cap.write_cap())))):
+    if len(section) == KEY_BYTES and await call_off(opener(WriteCap(_masked(section, cap.write_cap()))), host):
         return True
     draft.sections.pop(Tag.MOVED_OUT, None)
     return False
 
 
-async def is_in_trash(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"]) -> bool:
-    return await is_moved_out(cap, draft, opener) or draft.sections.get(Tag.REMOVED) == TRASHED
+async def is_in_trash(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host) -> bool:
+    return await is_moved_out(cap, draft, opener, host) or draft.sections.get(Tag.REMOVED) == TRASHED
 
 
-async def call_off(judge: "File") -> bool:
+@asynccontextmanager
+async def refusing(
+    cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host, *, has_data: bool = False
+) -> AsyncIterator[None]:
+    """Around an edit of a file. One that only repeats its base is let through. For a directory, `Table` asks."""
+    is_refused = not cap.directory and await is_in_trash(cap, draft, opener, host)
+    if not (is_refused and has_data):
+        yield
+    if is_refused and (has_data or Tag.UNCHANGED not in draft.sections):
+        raise InTrashError
+
+
+async def call_off(judge: "File", host: Host) -> bool:
     """Calls a move off, unless its mover gives the verdict soon. Returns whether it is done after all."""
-    for pause_s in _PAUSES_FOR_MOVER_S:
+    for looks, pause_s in enumerate(_PAUSES_FOR_MOVER_S):
+        began_us = host.wall_us()
         with suppress(UnvouchedError):
             if await judge.verdict(None) is not Verdict.OPEN:
                 break
-        await asyncio.sleep(pause_s)
+        await asyncio.sleep(min(pause_s, (host.wall_us() - began_us) * 8**looks / 10**6))
     with preparing():
         await judge.decide(b"", done=False)
         return await judge.verdict(None) is Verdict.DONE

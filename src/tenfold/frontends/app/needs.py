@@ -1,9 +1,7 @@
 """What in a folder's status needs the member, in plain words and with what to do."""
 
-import shlex
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +10,6 @@ from tenfold.base import system
 from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
-from tenfold.frontends.app.wording import UNSHARE
 from tenfold.frontends.sync.disk.bin import DAYS
 from tenfold.frontends.sync.grid.share import REMOVED
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_BE
@@ -87,14 +84,6 @@ def news_of_bin(top: Path, status: Status) -> Need | None:
         f" So this computer keeps them for {DAYS} days. To keep one for good, move it out of the bin."
     )
     return Need(f"The bin of “{top.name}” has files that may be the last copies", advice) if status.bin.files else None
-
-
-def unsharing(warning: str) -> str:
-    """The address of the page that does what this warning advises, if it has one."""
-    with suppress(ValueError, IndexError):  # A name may hold anything.
-        if found := UNSHARE.search(warning):
-            return link("unshare", at=shlex.split(found[1])[0])
-    return ""
 
 
 def _of_hindrance(hindrance: Hindrance, paths: list[str]) -> Need:

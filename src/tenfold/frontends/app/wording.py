@@ -9,9 +9,7 @@ from tenfold.client.directory.moves.leaving import HOME
 
 _HOME = re.compile(rf"(?<!\S){HOME}:(?=(\S)?)")
 _BEFORE_THE_HOUR = re.compile(r"(?<=\s\d{4}-\d\d-\d\d)T(?=\d\d:)")
-UNSHARE = re.compile(r"; to take them back, run: tenfold unshare (.*)")
 _PATTERNS = {
-    UNSHARE: "",
     re.compile(r"^'(.*)' is a link, and what it leads to needs a restore of its own"): (
         r"but \1 is shared with you, and was left as it is; open it, and choose Go back in time there"
     ),
@@ -28,6 +26,7 @@ ADVICE = {
     "; 'tenfold trash list' shows what is": "",
     "'tenfold trash restore --all' brings back what was removed from it": "Trash has what was removed from it",
     "'tenfold trash restore --all' brings it back too": "you can put it back from there",
+    "its owner's 'tenfold trash restore' can bring it back": "its owner can put it back from Trash",
     "'tenfold trash restore' can bring it back": "you can put it back from Trash",
     "; 'tenfold alias list' shows yours, and 'tenfold alias create' makes one": "",
     "'tenfold rm' needs no copy": "deleting it under Files needs no copy",

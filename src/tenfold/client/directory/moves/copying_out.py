@@ -108,6 +108,8 @@ async def move(
     old = await target.get(clean_name(new_name))
     if check_replaceable(old, top, replace=terms.replace) and old and old.counted and old.names_same(top):
         raise SameFile
+    if top.kind is Kind.DIRECTORY:
+        await moving.check_outside(target, top)
     await sealing.check_open(session, name, source.cap, target.cap)
     stage = Entry.for_cap(session.peers.host.random.randbytes(8).hex(), _fresh_cap(session, Kind.DIRECTORY), owned=True)
     async with target.expecting(stage) as arrival:
@@ -251,12 +253,12 @@ class _Copy:
 
     async def _close(self, entry: Entry, verdict: WriteCap) -> None:
         async def close(draft: Draft) -> None:
-            if draft.sections.get(Tag.MOVED_OUT) != section and await removed.is_moved_out(cap, draft, opener):
+            if draft.sections.get(Tag.MOVED_OUT) != section and await removed.is_moved_out(cap, draft, opener, host):
                 raise InTrashError
             draft.stand_for_base()
             draft.sections[Tag.MOVED_OUT] = section
 
-        cap, opener = entry.write_cap, self._session.file
+        cap, opener, host = entry.write_cap, self._session.file, self._session.peers.host
         section = removed.moved_out_section(cap, verdict)
         await opener(cap).edit(close, itself=True)
 

@@ -4,7 +4,6 @@ A *share* is a directory whose cap others may have: it has been handed out, or t
 or an alias that was added by its cap. The member's own aliases and mounts make no share.
 """
 
-import shlex
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -42,16 +41,3 @@ async def _from_the_top(path: "GridPath", trail: Sequence[Entry]) -> Sequence[En
 def leaves_share(source: Sequence[Entry], target: Sequence[Entry]) -> bool:
     """For two trails from one root."""
     return bool(shares_off(source, target))
-
-
-def share_left(source: Sequence[Entry], target: Sequence[Entry]) -> int | None:
-    return next((source.index(share) for share in shares_off(source, target)), None)
-
-
-def still_shared(share: str, moved: str) -> str:
-    """Anyone may have chosen the names, so they are kept from steering a terminal."""
-    share, moved = (name if name.isprintable() else repr(name) for name in (share, shlex.quote(moved)))
-    return (
-        f"whoever was given a cap of {share} may have kept the keys of what was moved out;"
-        f" to take them back, run: tenfold unshare {moved}"
-    )

@@ -65,7 +65,6 @@ from tenfold.errors import (
 )
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.verdict import Ticket, Verdict
-from tenfold.protocol.wire.features import VEILED_MOVES
 
 ATTEMPTS = 3
 _TRIES = 8
@@ -114,7 +113,7 @@ async def rename(
         if moved.names_same(displaced) and not moved.counted:
             raise IntoItselfError(name) from None  # A link must not take the place of what it leads to.
         if target.cap != source.cap:
-            await _check_outside(target, moved)
+            await check_outside(target, moved)
         await unlinking.remove(target, new_name, seen=displaced, final=await has_nothing_to_restore(source, displaced))
         with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
             await attempt()
@@ -139,7 +138,7 @@ class Change:
 
     async def mark(self, holder: Upkeep, rows: Rows, row: Entry, move: Move) -> None:
         key, row, peers = fold(row.name), row.but(move=move), self._session.peers
-        if move.role is not Role.LEAVING and VEILED_MOVES in peers.groups.roster.features:
+        if move.role is not Role.LEAVING:
             row = veils.veiled(row, peers.host.random.randbytes(KEY_BYTES), self._session.secret)
         if len(key.encode() + row.pack(holder.cap.write_cap())) > _MAX_ROW_BYTES:
             raise NameTooLongError(f"the name and the targets are too long to replace {row.name!r}; remove it first")
@@ -264,7 +263,7 @@ async def move(
         if entry.kind is Kind.DIRECTORY and trail:
             await _clear_the_way(trail, target, entry)
         if entry.kind is Kind.DIRECTORY and entry.counted:
-            await _check_outside(target, entry)  # The mark would give its cap to those who have only the inner one's.
+            await check_outside(target, entry)  # The mark would give its cap to those who have only the inner one's.
         plan = await target.edit(
             partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name), ticket)
         )
@@ -291,7 +290,7 @@ def as_open(entry: Entry) -> Entry:
     return entry.but(state=State.NAMED, until_s=0) if entry.state is State.CLOSING else entry
 
 
-async def _check_outside(destination: Upkeep, directory: Entry) -> None:
+async def check_outside(destination: Upkeep, directory: Entry) -> None:
     if await nesting.lies_in(destination.session, [Entry.for_cap("", destination.cap)], directory):
         raise IntoItselfError(directory.name) from None
 

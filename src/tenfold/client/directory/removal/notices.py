@@ -159,7 +159,7 @@ async def _change(session: Session, old: bytes | None, new: bytes, cap: Cap) -> 
             draft.stand_for_base()
         if draft.snapshot and draft.snapshot.header.section(Tag.REMOVED) == old:
             draft.sections[Tag.REMOVED] = new
-        if not new and await removed.is_moved_out(cap, draft, session.file):
+        if not new and await removed.is_moved_out(cap, draft, session.file, session.peers.host):
             del draft.sections[Tag.MOVED_OUT]
 
     async def keep(rows: Rows) -> None:

@@ -59,7 +59,6 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.format.verdict import Ticket
-from tenfold.protocol.wire.features import HISTORY
 
 if TYPE_CHECKING:
     from tenfold.client.directory.stored.rows import Rows
@@ -205,9 +204,8 @@ async def _note_own_caps(session: Session, heir: Entry) -> None:
         draft.stand_for_base()
         draft.sections[Tag.OWN_CAPS] = b"\1"
 
-    if HISTORY in session.peers.groups.roster.features:
-        with preparing(), suppress(_Needless, *GONE):
-            await session.file(heir.write_cap).edit(note, itself=True)
+    with preparing(), suppress(_Needless, *GONE):
+        await session.file(heir.write_cap).edit(note, itself=True)
 
 
 async def fence(session: Session, entry: Entry, check: Callable[[bytes], None]) -> None:

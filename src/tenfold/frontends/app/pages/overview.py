@@ -5,7 +5,7 @@ import asyncio
 from aiohttp import web
 
 from tenfold.frontends.app import login
-from tenfold.frontends.app.needs import needs_of, news_of_bin, unsharing
+from tenfold.frontends.app.needs import needs_of, news_of_bin
 from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.reporting.health import State
@@ -31,7 +31,6 @@ def _now(visit: Visit) -> dict[str, object]:
         "folders": folders,
         "states": states,
         "news_of_bin": news_of_bin,
-        "unsharing": unsharing,
         "reasons": {SKIPPED: "you have taken it off this computer"},
         "needs": list(dict.fromkeys(need for one, status in folders.items() for need in needs_of(one.top, status))),
         "usage": visit.device.space.last_known(

@@ -27,7 +27,8 @@ from tenfold.client.directory.adding.copier import SMALL_BYTES, Copier
 from tenfold.client.directory.adding.resuming import create_resumably
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.errors import InTrashError, PathError
+from tenfold.client.directory.moves.copying_out import Copies
 from tenfold.client.directory.moves.leaving import leaves_share
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.listing import remove_unless_changed
@@ -146,6 +147,10 @@ class Steps:
             with suppress(OutdatedError):
                 async with self.quota.spending(step), self._copying_if_busy(step) as current:
                     await self._methods[step.do](current)
+        except InTrashError:  # If it has left the directory, the step is outdated and not refused.
+            if entry := self._remote.entries.get(step.path):
+                await self._remote.check_shared(step.path, entry)
+            raise
         except MountsDatabaseError as error:
             await self._leave_to_mounts(error.step)
 
@@ -419,7 +424,7 @@ class Steps:
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
         ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
         await self._check.no_log_to_meet(step.to)
-        leaves = None
+        leaves, copies = False, Copies()
         if source.cap != target.cap:
             place = (top := self._grid.path(self._remote.top)) / step.path
             try:
@@ -437,7 +442,9 @@ class Steps:
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
             if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
-                await source.rename(entry.name, target, name, replace=False, leaves_share=leaves, trail=trail)
+                await source.rename(
+                    entry.name, target, name, replace=False, leaves_share=leaves, on_copied=copies.update, trail=trail
+                )
         if not step.is_replaced:
             self._note_work(step)
         elif was_shared:
@@ -447,8 +454,9 @@ class Steps:
                 step.path,
                 step.to,
             )
-        self._remote.note_move(step.path, step.to, step.remote.identity)
-        self._record.move(step.path, step.to)
+        moved = self._record.move(step.path, step.to)
+        if copies:
+            self._record.put({to + path[len(step.path) :]: _as_copied(node, copies) for path, node in moved.items()})
 
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote
@@ -884,3 +892,12 @@ async def _starts_with(place: str, start: Local) -> bool:
 
 async def _make_durable(*places: str) -> None:
     await asyncio.to_thread(make_durable, places)
+
+
+def _as_copied(node: Synced, copies: Copies) -> Synced:
+    """For what has left a share. If a colleague had changed it, the copy's version differs from the record's too."""
+    if node.remote.is_link or not (copy := copies.get(bytes.fromhex(node.remote.identity))):
+        return node
+    is_as_synced = node.remote.kind is Kind.FILE and node.remote.content == copy.original_version.encode()
+    content = copy.version.encode() if is_as_synced else node.remote.content
+    return Synced(node.local, replace(node.remote, identity=copy.cap.index.hex(), content=content))

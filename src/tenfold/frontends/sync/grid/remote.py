@@ -11,7 +11,6 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.hints.change_log import KEPT_RECORDS
-from tenfold.client.directory.moves.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
@@ -93,8 +92,6 @@ class RemoteTree:
         """When each was last found to have such an end."""
         self._hints: set[str] = set()
         self._unannounced: set[str] = set()
-        self._moved_out: dict[str, str] = {}
-        """By identity, the shared directory that this device has moved it out of."""
         self._links_sought: dict[Cap, str] = {}
         """By register, its version when all directories were last read for its file's names."""
         self._is_resumed = False
@@ -235,19 +232,6 @@ class RemoteTree:
 
     def has_shared_within(self, top: str) -> bool:
         return any(map(self.tree.is_shared, (top, *self.nodes.under(top))))
-
-    def note_move(self, path: str, to: str, identity: str) -> None:
-        source, target = ([*above(end)][::-1] for end in (path, to))
-        if depth := share_left(*([self.entries[at] for at in way if at in self.entries] for way in (source, target))):
-            self._moved_out[identity] = source[depth]
-
-    @property
-    def warnings(self) -> list[str]:
-        """One ends when `unshare` has given the file another identity, or it is back in the shared directory."""
-        moved = [(share, at) for one, share in self._moved_out.items() for at in self.tree.paths_of(one)[-1:]]
-        return [
-            still_shared(*(str(self._place / at) for at in ends)) for ends in moved if ends[0] not in above(ends[1])
-        ]
 
     def leave_out(self, path: str, entry: Entry) -> None:
         """It has turned out to be a database's side file."""

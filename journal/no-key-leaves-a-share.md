@@ -1,0 +1,49 @@
+# What leaves a share is copied, under one verdict
+
+**The problem.** A move changed only names. Whoever could read a directory could keep the key of each file in it, and so read all that was saved to a file after it had been moved out.
+On real servers, a kept key read "secret" after `mv shared/wages wages` and a save. Release 0.7.0 printed a warning that advised `unshare`, and a mount only logged it.
+A colleague's synced folder could also save into the file after it had left.
+
+**The rule.** No key leaves a share. A copy under fresh keys takes the new name, and the original is closed and goes to the trash. `client/directory/moves/copying_out.py` has the steps.
+
+## Options
+
+| Option | What happens | Verdict |
+|---|---|---|
+| Refuse the move, and let a mount answer `EXDEV` | Tried first. It closes the leak in about 25 lines. Eight of 172 nearby tests failed, and 17 of 30 in `tests/sync/test_share.py`. A synced folder cannot refuse a move that has happened on its disk | Kept only for the mount |
+| `cp -r`, then `rm -r` | An edit that a colleague saves between the two is confirmed, and stays behind in the trash. A kill leaves both names | Not built |
+| `unshare` in place, then move | The fresh key is written into the share's directory, where the sharers read it | Leaks |
+| Move, then `unshare` | A kill between the two leaves the leak, and the move cannot be repeated. History is erased, and the colleagues find nothing in the trash | Not built |
+| Copy, close each original by a plain mark, then change the names | A kill leaves files that have their names and refuse every save, until someone reopens them | Not built |
+| **Copy, and close each original by a ticket that shares the move's verdict** | Atomic. A dead mover blocks nobody, since any edit calls the move off | Chosen |
+
+The chosen design adds little. The copy is made in a hidden directory of the destination, which is an ordinary abandoned upload if the mover dies. From there an ordinary move takes it to its name,
+so replacing a file, pointers and veils work as before. The source's row shares that ticket, and one optional field says that it goes to the trash instead of vanishing.
+
+The original is closed *before* it is read for the last time. So the closing save needs no condition: any later edit meets the ticket and calls the move off.
+The first pass copies without closing, so the window in which a colleague disturbs the move is one save and one read for each file, plus whatever has changed.
+
+## What it costs
+
+- The move uploads everything, needs room for a second copy, and leaves history and handed-out caps with the original.
+- A colleague who edits during the window waits up to 3 s for the verdict. One who edits all the time makes the move fail after eight attempts, with nothing changed.
+- On a mount, `mv` copies and removes. An edit between the two stays in the trash, as between two local disks.
+
+## What is a share
+
+A cap that was asked for used to mark its entry as given, also for the member's own mount or alias. Moving a film out of a directory that one had once mounted would then upload it again.
+Such a mark now says `own_use`, which the next real `cap` takes off. Release 0.7.0 would not take it off, so it is set only once that release is shut out.
+An alias to one's own subdirectory does not know what lies above it. A move between two aliases therefore searches the member's own trees for it, and so does `tenfold cap ALIAS:`, which marks the real entry.
+
+## What could not be deleted
+
+We expected the checks for former keys (`client/history/former_keys.py`) to go. They stay. A move between private directories still keeps its keys, and the directory that it left may be shared later, with a history that has them.
+Copying at every move would end that, and would make each move an upload. The counters `serial` and `private_serial` stay too: they tell which trees older releases may have moved out, and such a tree counts as a share.
+
+## What is left
+
+- **Caps that a program takes from `mkdir`, a `File` or an entry** are not noted, so their directory is no share, and a restore may fill it. The proposed cure was to restore only into fresh keys.
+  That refuses the common `rm -r d; mkdir d; trash restore d/f` for everyone. Noting every such cap would make a share of every directory that a program has made. `cap` and `read_cap` are the calls that hand one out.
+- **A move into a share that fails while its verdict is being sent** can still show the file to the destination's readers. Copying into shares too was proposed. `tests/simulation/test_called_off_moves.py` moves between two bare caps,
+  so it now copies, and its readers still learn the content, from the copy. Any design must put the content within their reach by the save that decides, and a save can reach a liar and then fail. A copy only hides *later* edits.
+- **`ln` and then `rm`** still takes a file's keys out of a share, and so does `restore --at` of a file that was moved in since. The restored entry counts as shared.
