@@ -48,7 +48,7 @@ groups:
         annotations:
           summary: "So many of the {{ $value }} servers are down that saves fail. 'tenfold doctor' says which to start."
       - alert: DisksLost
-        expr: tenfold_bereft_groups > 0 or tenfold_old_files > 0 or tenfold_blank_groups > 0
+        expr: tenfold_bereft_groups > 0 or tenfold_old_files > 0
         for: 5m
         labels: {severity: critical}
         annotations:

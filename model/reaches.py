@@ -1,7 +1,7 @@
 """Every history of one server's disks, slots and eras. Does it ever claim to reach back further than it knows?
 
-Every slot acknowledges saves all the time. A join adopts all of the eras that its sources vouch for. A substitute
-disk logs its joins and what it learns, for the real one's return.
+Every slot acknowledges saves all the time. A join adopts all of the eras that its sources vouch for.
+Under release 0.7.0, a substitute disk logs its joins and what it learns, for the real one's return.
 """
 
 from collections import deque

@@ -184,21 +184,21 @@ backups_restored_of_forty = on_forty(backups_restored)
 
 @script(10)
 def disks_return(grid, watch, random):
-    """Seven disks fail to mount, a member makes a file, and the disks are put back. Old and new files all read."""
+    """Seven disks fail to mount, a member can make no file, and the disks are put back. Then all works again."""
     old = File(grid, random, 300_000)
     seven = old.holders[:7]
     grid.kill(*seven)
     disks = {index: grid.back_up(index) for index in seven}
     each(grid.wipe, seven)
     grid.start(*seven)
-    wait_until(lambda: all(each(lambda n: creates(grid, b"%d" % n), range(10))), "new files")
-    new = File(grid, random, 300_000)
+    assert not any(each(lambda n: creates(grid, b"%d" % n), range(10)))
     assert not old.reads() and grid.run("doctor").returncode
     grid.kill(*seven)
     each(lambda index: grid.restore(index, disks[index]), seven)
     grid.start(*seven)
     watch.start()
-    watch.within(20, "both readable", lambda: all(each(File.reads, [old, new])))
+    watch.within(20, "readable", old.reads)
+    new = File(grid, random, 300_000)
     each(File.save, [old, new])
     watch.within(40, "both whole", lambda: old.is_whole() and new.is_whole())
 

@@ -36,6 +36,12 @@ def retire(grid, indexes, *options):
     publish(grid)
 
 
+def declare_lost(grid, indexes):
+    """Each volunteer does, for the groups of their own server."""
+    for index in indexes:
+        output(tenfold("server", "declare-lost", "--dir", grid.keys(index)))
+
+
 def revives(file, *arguments, data=b""):
     code = file.grid.run("revive", file.cap, *arguments, data=data).returncode
     assert code in (0, 3, 5), code
@@ -51,7 +57,7 @@ def creates(grid, data):
 
 @script(10)
 def seven_lost(grid, watch, random):
-    """All that had a save are emptied. New files work, the old version returns only by `revive`, and then it stays."""
+    """All that had a save are emptied and declared lost. New files work, and only `revive` brings the old one back."""
     file = File(grid, random, 300_000)
     three, seven = file.holders[:3], file.holders[3:]
     before = file.allowed
@@ -63,6 +69,7 @@ def seven_lost(grid, watch, random):
         grid.wipe(index)
     grid.start(*grid.stopped)
     assert file.never_old(10) == 0
+    declare_lost(grid, seven)
     watch.start()
     watch.within(30, "new files", lambda: all(each(lambda n: creates(grid, b"%d" % n), range(2 * len(grid.everyone)))))
     assert file.never_old(5) == 0 and not file.write()

@@ -6,6 +6,7 @@ import random
 import tenfold
 from tenfold.client.directory.entry import Entry
 from tenfold.format.caps import WriteCap, parse_cap
+from tests.lost_disks import declare_lost
 
 
 def test_three_servers_give_a_salvage_and_never_a_read(make_grid):
@@ -34,7 +35,7 @@ def test_a_tree_is_salvaged_with_its_read_cap(make_grid, tmp_path):
     grid.kill(*range(7))
     grid.wipe(*range(7))
     grid.start(*range(10))
-    grid.cli("put", "-", stdin=b"new")
+    declare_lost(grid)
     grid.cli("cp", "-r", cap, tmp_path / "refused", code=3)
     grid.cli("cp", "-r", "--salvage", cap, tmp_path / "out")
     files = {str(path.relative_to(tmp_path / "out")): path for path in (tmp_path / "out").rglob("*") if path.is_file()}
@@ -71,6 +72,7 @@ def test_a_tree_is_revived_under_its_caps_after_seven_disks_are_lost(make_grid):
     grid.kill(*range(7))
     grid.wipe(*range(7))
     grid.start(*range(7))
+    declare_lost(grid)
     assert grid.cli("get", grid.cli("put", "-", stdin=b"new").text).stdout == b"new"
     assert b"tenfold revive" in grid.cli("get", cap, code=3).stderr
     assert "tenfold revive" in grid.cli("check", cap, code=3).text

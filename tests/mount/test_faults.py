@@ -16,6 +16,7 @@ import pytest
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 from tenfold.protocol.wire.messages import PIN_S
 from tests.live_grid import LiveGrid, wait_for
+from tests.lost_disks import declare_lost
 from tests.mount.mounting import at_once, needs_fuse, sh
 
 pytestmark = needs_fuse
@@ -150,7 +151,7 @@ def test_a_revived_file_can_be_locked_again(servers, start_mount):
     servers.kill(*range(7))
     servers.wipe(*range(7))
     servers.start(*range(7))
-    servers.cli("put", "-")
+    declare_lost(servers)
     assert b"'tenfold revive' with no argument" in servers.cli("revive", "-r", "home:", code=3).stderr
     servers.cli("revive")
     servers.cli("revive", "-r", "home:")

@@ -16,6 +16,7 @@ from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.status_messages import GetGroups, GetStatus
 from tests.repair.test_leaving import publish, stored
 from tests.simulation.machines import outcome
+from tests.simulation.test_eras import declaring_lost
 from tests.simulation.world import simulated
 
 DAY_S = 86_400
@@ -122,7 +123,8 @@ async def test_and_so_it_is_when_a_large_grid_loses_the_holders_of_one_group(wor
     world.amend(revoked=tuple(server.key for server in lost))
     await publish(world)
     await asyncio.sleep(600)
-    failed = isinstance(await outcome(world.device().create(b"new")), TenfoldError)
+    with declaring_lost(world):
+        failed = isinstance(await outcome(world.device().create(b"new")), TenfoldError)
     assert ("--gone is not enough" if failed else "retire with --gone") in text
 
 

@@ -6,7 +6,6 @@ import shlex
 import shutil
 import socket
 import subprocess
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -16,6 +15,7 @@ from tenfold.config.server import load_server
 from tenfold.grid import ports
 from tenfold.protocol.wire.status_messages import Status
 from tests.live_grid import tenfold, wait_for
+from tests.lost_disks import declare_lost
 
 
 def problems(*arguments):
@@ -73,28 +73,23 @@ def test_a_grid_that_has_lost_seven_disks_comes_up_and_every_report_says_what_to
         assert "catching up" not in report
     for result in (grid.command("status", "--json"), grid.cli("status", "--json", code=3)):
         assert json.loads(result.stdout)["bereft_groups"] == 1
-    grid.cli("put", "-", stdin=b"new")
+    declare_lost(grid)
     wait_for(lambda: not problems("--home", grid.home))
 
 
-def test_files_from_before_a_new_era_are_reported_until_their_disks_are_put_back(make_grid):
+def test_files_from_before_a_new_era_are_reported_until_they_are_revived(make_grid):
     grid = make_grid()
     old = grid.cli("put", "-", stdin=b"old").text
-    folders = [Path(server.dir) for server in grid.servers[:7]]
     wait_for(lambda: json.loads(grid.cli("check", old, "--json").stdout)["shares"] == 10)
     grid.kill(*range(7))
-    for folder in folders:
-        folder.rename(folder.with_suffix(".unmounted"))
+    grid.wipe(*range(7))
     grid.start(*range(7))
+    declare_lost(grid)
     new = grid.cli("put", "-", stdin=b"new").text
     for report in grid.cli("status", code=3).text, grid.command("status").text, problems("--home", grid.home):
         assert "1 file cannot be read" in report and "All is well" not in report
 
-    grid.kill(*range(7))
-    for folder in folders:
-        shutil.rmtree(folder)
-        folder.with_suffix(".unmounted").rename(folder)
-    grid.start(*range(7))
+    grid.cli("revive", old)
     assert (grid.cli("get", old).text, grid.cli("get", new).text) == ("old", "new")
     wait_for(lambda: not problems("--home", grid.home) and "All is well" in grid.cli("status").text)
 
@@ -136,12 +131,11 @@ def test_status_fails_with_nine_of_thirteen_servers_up_as_a_save_does(make_grid)
 
 def test_a_full_key_folder_is_not_called_a_hung_disk(shared_grid, monkeypatch):
     folder = shared_grid.settings_folder(0)
-    server, status = load_server(folder), Status(*[1] * 9, [0] * 11, *[1] * 5, awaits_disk=True)
+    server, status = load_server(folder), Status(*[1] * 9, [0] * 11, *[1] * 5)
     status.disk_stalled_ms = 60_000
     assert "has not finished a write for 60 s" in str(list(doctor._running(status, server)))
     monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=0 if path == folder else 1 << 40))
-    assert "60 s for room in the server's own folder" in str(list(doctor._running(status, server)))
-    assert "no room is left beside their keys" in str(list(doctor._hung({server.entry: status})))
+    assert "60 s for room in its own folder" in str(list(doctor._running(status, server)))
 
 
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):

@@ -54,7 +54,9 @@ def test_doctor_names_the_servers_whose_disks_stop_new_files(make_grid):
 
 
 def test_doctor_says_that_the_data_disk_is_full_even_if_the_server_cannot_start(tmp_path, monkeypatch):
-    server = SimpleNamespace(settings=SimpleNamespace(data=tmp_path), check_mounted=lambda: None, never_started=True)
+    server = SimpleNamespace(
+        path=tmp_path, settings=SimpleNamespace(data=tmp_path), check_mounted=lambda: None, never_started=True
+    )
     assert _data_folder(server).grade == "ok"
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
     assert "has another program filled it?" in _data_folder(server).text

@@ -10,7 +10,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import KIB, head, restored
 from tests.simulation.by_hand import Hand
-from tests.simulation.test_eras import empty
+from tests.simulation.test_eras import declare_lost, empty
 from tests.simulation.world import simulated
 
 
@@ -101,7 +101,7 @@ async def test_a_version_that_was_never_saved_holds_no_leaver_up(world):
 
 
 @simulated(converges=False, group_bits=0)
-async def test_leavers_whose_group_has_lost_its_disks_need_no_member_to_reopen_it(world):
+async def test_leavers_whose_group_has_lost_its_disks_hand_over_once_those_are_declared_lost(world):
     await stored(world)
     leavers = world.servers[:8]
     await empty(world, leavers)
@@ -109,6 +109,7 @@ async def test_leavers_whose_group_has_lost_its_disks_need_no_member_to_reopen_i
     await leave(*leavers)
     world.retire(*leavers)
     await publish(world)
+    await declare_lost(world)
     for server in leavers:
         await until_left(server, 600)
 

@@ -1,15 +1,17 @@
-"""After too many disks are lost, nothing old is read, new files work, and `revive` is the way back.
+"""After too many disks are lost, nothing old is read. Once a person says so, new files and `revive` work.
 
 A revival gives up saves on purpose, so the calls that follow one are kept out of the history.
 """
 
 import asyncio
+import contextlib
 
 import pytest
 
 from tenfold.client.api.health import repair
 from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError, UnvouchedError
-from tenfold.protocol.wire.group_messages import Endorse, Endorsed
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Reopen
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
@@ -47,14 +49,39 @@ async def lose_a_save(world):
     return file, holders
 
 
+@contextlib.contextmanager
+def declaring_lost(world):
+    """Meanwhile `tenfold server declare-lost` is running, for every group."""
+
+    async def declare():
+        while True:
+            for link in [person.grid.peers.link(server.key) for server in world.servers]:
+                for group in Group(0, 0).at(world.roster.placement.bits):
+                    link.send(Reopen.of(group), lambda _: None)
+            await asyncio.sleep(0.25)
+
+    person = world.device()
+    declaring = person.run(declare())
+    try:
+        yield
+    finally:
+        declaring.cancel()
+
+
+async def declare_lost(world):
+    with declaring_lost(world):
+        await asyncio.sleep(10)
+
+
 async def new_file(world):
-    file = await world.device(timeout_s=30).create(b"new")
+    with declaring_lost(world):
+        file = await world.device(timeout_s=30).create(b"new")
     await file.append(b"er")
     assert await read_from(world, file, world.servers) == b"newer"
     return file
 
 
-async def a_new_file_reopens_the_group(world):
+async def a_declaration_reopens_the_group(world):
     file, _ = await lose_a_save(world)
     await new_file(world)
     assert await read_from(world, file, world.servers) is None
@@ -68,7 +95,7 @@ async def a_new_file_reopens_the_group(world):
 
 @pytest.mark.parametrize("servers", [10, 14, 24])
 def test_new_files_work_and_old_ones_wait_for_their_writer(servers):
-    simulated(servers, range(3), converges=False, group_bits=0)(a_new_file_reopens_the_group)()
+    simulated(servers, range(3), converges=False, group_bits=0)(a_declaration_reopens_the_group)()
 
 
 @simulated(seeds=range(3))
@@ -124,7 +151,8 @@ async def test_a_writer_with_a_standing_claim_cannot_save_over_a_lost_save(world
     await other.append(b"lost")
     other.device.kill()
     await empty(world, holders[:7])
-    await file.device.create(b"new")
+    with declaring_lost(world):
+        await file.device.create(b"new")
     await asyncio.sleep(20)
     assert isinstance(await outcome(file.append(b"!")), OutcomeUnknownError)
 
@@ -238,6 +266,7 @@ async def reopening_amid_faults(world):
     for server in holders[:lost]:
         server.wipe()
         world.loop.call_later(rng.choice((0, 0, 3)) * rng.random(), server.start)
+    world.patches.enter_context(declaring_lost(world))
     creations = [asyncio.ensure_future(outcome(world.device(timeout_s=20).create(b"new"))) for _ in range(2)]
     for server in rng.choices(holders, k=rng.randint(0, 6)):
         await asyncio.sleep(rng.choice((0.01, 0.3, 3)) * rng.random())

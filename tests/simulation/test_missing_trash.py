@@ -1,15 +1,14 @@
 """A trash that may be on missing disks is not taken for one that was never made."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
 from tenfold.cli import reviving
 from tenfold.client.directory.trash.trashed import trash_cap
-from tenfold.errors import BygoneError
+from tenfold.errors import BygoneError, UnavailableError
 from tests.simulation.machines import outcome
-from tests.simulation.test_eras import empty
+from tests.simulation.test_eras import declare_lost, empty
 from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
@@ -44,15 +43,13 @@ class Tree:
     async def trashed(self):
         return [one.path for one in await self.use(lambda path: path.trash())]
 
-    async def take_the_disks_away(self):
+    async def take_the_disks_away(self, *, for_good=True):
         for server in self.away:
             server.kill()
         disks = {server: server.snapshot() for server in self.away}
         await empty(self.world, disks)
-        made, trash = 0, SimpleNamespace(cap=trash_cap(self.top.cap))
-        while made < 12 or not any(view.era for view in self.world.views(trash)):  # One in four is in its group.
-            await self.use(lambda path: (path / f"begins an era {self.world.random.random()}").create(b""))
-            made += 1
+        if for_good:
+            await declare_lost(self.world)
         return disks
 
 
@@ -65,9 +62,9 @@ async def revive(path):
 async def test_a_removal_waits_for_the_disks_or_for_a_revival(world, fate):
     tree = await Tree(world).make()
     await tree.remove("earlier")
-    disks = await tree.take_the_disks_away()
+    disks = await tree.take_the_disks_away(for_good=fate == "are gone")
     await tree.remove("later")
-    assert isinstance(await outcome(tree.trashed()), BygoneError)
+    assert isinstance(await outcome(tree.trashed()), UnavailableError if fate == "return" else BygoneError)
     if fate == "return":
         await put_back(world, disks)
         await asyncio.sleep(30)

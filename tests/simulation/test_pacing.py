@@ -26,14 +26,14 @@ async def moves(world, server, file, seconds):
 
 
 @pytest.mark.parametrize("split", [2, 19, 23])
-@simulated(servers=14, group_bits=0)
+@simulated(servers=21, group_bits=0)
 async def test_a_lasting_partial_cut_moves_less_than_a_slot_a_second(world, split):
-    """Three servers reach both sides, so each side can replace the other's holders."""
+    """Five servers reach both sides, so each side can replace the other's holders."""
     file = await world.device().create(b"old")
     await asyncio.sleep(5)
-    servers = random.Random(split).sample(world.servers, 14)
-    world.network.partition(servers[:5], servers[5:11])
-    assert 0 < len(await moves(world, servers[13], file, 40)) < 40
+    servers = random.Random(split).sample(world.servers, 21)
+    world.network.partition(servers[:8], servers[8:16])
+    assert 0 < len(await moves(world, servers[20], file, 40)) < 40
 
 
 @simulated(servers=24, group_bits=0, seeds=range(2))

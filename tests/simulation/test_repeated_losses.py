@@ -4,15 +4,16 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import UnavailableError
+from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.protocol.membership.view import Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse
 from tenfold.protocol.wire.messages import Write
 from tests.repair.scripts import offers, restored
+from tests.simulation.machines import outcome
 from tests.simulation.test_eras import empty, lose_a_save, new_file, unrecorded
 from tests.simulation.test_false_eras import GROUP, endorsed
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
-from tests.simulation.test_returning_disks import put_back, unmounted
+from tests.simulation.test_returning_disks import fail_to_mount, put_back, swap_folders, unmounted
 from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
 
@@ -32,7 +33,9 @@ async def test_a_revived_file_does_not_go_back_when_the_disks_of_an_earlier_era_
     assert {view.era for view in world.views(await new_file(world))} == {2}
     assert await unrecorded(world, file, "revive", b"revived") is True
     await asyncio.sleep(5)
-    await put_back(world, disks)
+    substitutes = await swap_folders(world, disks)
+    assert isinstance(await unrecorded(world, file, "read"), UnavailableError)
+    await put_back(world, substitutes)
     assert await unrecorded(world, file, "read") == b"revived"
 
 
@@ -49,27 +52,20 @@ async def missing_again(world, servers):
 
 @simulated(converges=False)
 async def test_old_files_return_with_the_real_disks_after_two_substitutes(world):
-    old, newer, real = await unmounted(world)
+    old, holders = await stored_everywhere(world, b"old")
+    real = await fail_to_mount(world, holders[:7])
     await missing_again(world, real)
-    await newer.append(b"!")
-    await asyncio.sleep(5)
     await put_back(world, real)
-    assert await read_from(world, old, world.servers) == b"v2"
-    assert await read_from(world, newer, world.servers) == b"newer!"
+    assert await read_from(world, old, world.servers) == b"old"
 
 
 @simulated(converges=False)
 async def test_the_first_substitutes_may_return_instead(world):
     _, newer, real = await unmounted(world)
-    for server in real:
-        server.kill()
-    substitutes = {server: server.snapshot() for server in real}
-    await empty(world, real)
-    newest = await new_file(world)
-    await asyncio.sleep(5)
+    substitutes = await fail_to_mount(world, real)
     assert await read_from(world, newer, world.servers) is None
     await put_back(world, substitutes)
-    assert [await read_from(world, file, world.servers) for file in (newer, newest)] == [b"newer"] * 2
+    assert await read_from(world, newer, world.servers) == b"newer"
 
 
 @simulated(converges=False)
@@ -120,9 +116,10 @@ async def test_real_disks_return_after_two_substitutes_that_also_served_in_sound
     for _ in range(2):
         await empty(world, servers)
         await asyncio.sleep(10)
-        files += [await world.device(timeout_s=30).create(b"old") for _ in range(8)]
+        made = [outcome(world.device().create(b"old")) for _ in range(8)]
+        files += [file for file in await asyncio.gather(*made) if not isinstance(file, TenfoldError)]
         await asyncio.sleep(5)
-    assert {view.era > 0 for file in files for view in world.views(file)} == {False, True}
+    assert 16 < len(files) < 32
     await put_back(world, real)
     await asyncio.sleep(30)
     assert [await unrecorded(world, file, "read") for file in files] == [b"old"] * len(files)
@@ -136,10 +133,8 @@ async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(
         server.kill()
     disks = {server: server.snapshot() for server in holders[:7]}
     await empty(world, disks)
-    newer = await new_file(world)
-    await asyncio.sleep(5)
     await put_back(world, disks)
-    assert [await read_from(world, one, world.servers) for one in (file, newer)] == [b"old", b"newer"]
+    assert await read_from(world, file, world.servers) == b"old"
 
 
 @pytest.mark.parametrize(("settled", "missed"), [(False, 0), (False, 2), (True, 0)])

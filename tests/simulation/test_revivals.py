@@ -13,7 +13,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tests.repair.test_leaving import publish
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
-from tests.simulation.test_eras import empty, unrecorded
+from tests.simulation.test_eras import declare_lost, empty, unrecorded
 from tests.simulation.world import simulated
 
 
@@ -69,7 +69,7 @@ async def test_it_does_not_take_a_backups_version_while_a_holder_of_the_last_sav
         server.restore(backup)
         server.start()
     await asyncio.sleep(10)
-    await world.device(timeout_s=30).create(b"begins an era")
+    await declare_lost(world)
     if fault == "slow":
         world.hold(Fetch, targets=holders[9:])
     else:
@@ -94,9 +94,10 @@ async def test_a_list_of_aliases_that_may_be_on_missing_disks_is_not_taken_for_e
     await asyncio.sleep(10)
     real = [server.snapshot() for server in world.servers]
     await empty(world, world.servers)
-    await world.device(timeout_s=30).create(b"begins an era")
+    if disks == "are gone":
+        await declare_lost(world)
     for call in ("all",), ("get", "home"), ("create", "scratch"):
-        assert isinstance(await use(*call), BygoneError)
+        assert isinstance(await use(*call), BygoneError if disks == "are gone" else UnavailableError)
     if disks == "return":
         for server, disk in zip(world.servers, real, strict=True):
             server.restore(disk)
@@ -127,7 +128,7 @@ async def test_an_outage_during_its_upload_leaves_what_could_be_salvaged(world):
     await asyncio.sleep(10)
     holders = world.holders(file)
     await empty(world, holders[:7])
-    await world.device(timeout_s=30).create(b"begins an era")
+    await declare_lost(world)
     parts = world.hold(Part)
     reviving = asyncio.create_task(unrecorded(world, file, "revive"))
     await world.until(lambda: parts.caught)

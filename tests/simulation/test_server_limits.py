@@ -5,27 +5,15 @@ from unittest import mock
 
 import pytest
 
-from tenfold.errors import RefusedError, UnavailableError
+from tenfold.errors import UnavailableError
 from tenfold.protocol.membership.placement import Group
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback
-from tests.repair.scripts import restored
-from tests.repair.test_leaving import leave, publish, replaced_while_away, stored, until_left
+from tests.repair.test_leaving import publish, replaced_while_away, stored
 from tests.simulation.machines import outcome
-from tests.simulation.test_carried_shares import (
-    carried,
-    fail_to_mount,
-    give_up,
-    lose_room,
-    read_after_a_start_on_empty_folders,
-    saved_after_two_waves,
-    saved_meanwhile,
-    swap_folders,
-)
-from tests.simulation.test_eras import empty, unrecorded
-from tests.simulation.test_long_substitutions import assert_all_read, on_substitutes
+from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
-from tests.simulation.test_returning_disks import put_back
+from tests.simulation.test_returning_disks import fail_to_mount, swap_folders
 from tests.simulation.world import simulated
 
 
@@ -37,16 +25,6 @@ async def read_unrecorded(world, file, near):
     device = world.device()
     world.network.partition([device], [server for server in world.servers if server not in near])
     return await outcome(device.run(device.grid.file(file.cap).read()))
-
-
-@known("an edit whose copy fails is not confirmed, but its header reaches the real disks, and its shares do not")
-@simulated(converges=False)
-async def test_a_file_outlasts_the_return_of_eight_disks_if_an_edits_reserved_room_is_not_enough(world):
-    _, new, content, disks = await saved_meanwhile(world, 8)
-    lose_room(world, 100_000)
-    await unrecorded(world, new, "append", b"?")
-    await put_back(world, disks)
-    assert await unrecorded(world, new, "read") in (content, content + b"?")
 
 
 @known("a group that has caught up on the disks counts the substitutes as old")
@@ -69,52 +47,6 @@ async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_o
     await swap_folders(world, substitutes)
     await asyncio.sleep(30)
     assert await unrecorded(world, file, "read") == b"old"
-
-
-@known("a disk that returns notes only the last folder that has served")
-@simulated(converges=False)
-async def test_the_way_back_outlasts_a_new_era_on_a_second_set_of_substitutes(world):
-    assert await read_after_a_start_on_empty_folders(world, reopened=True) == b"later"
-
-
-@known("former holders that have left are not asked back, so no seven reach back")
-@simulated(group_bits=0, converges=False)
-async def test_old_files_return_with_the_disks_although_their_servers_have_left(world):
-    files, disks = await on_substitutes(world, 7)
-    await world.add_servers(7)
-    world.retire(*disks)
-    await publish(world)
-    await leave(*disks)
-    for server in disks:
-        await until_left(server, limit_s=300)
-    await put_back(world, disks)
-    await assert_all_read(world, files)
-
-
-@known("in the first era a substitute logs and copies nothing, and the disk that returns counts as old")
-@simulated(group_bits=0, converges=False)
-async def test_a_save_outlasts_the_return_of_disks_that_went_missing_in_two_waves_in_the_first_era(world):
-    _, holders = await stored_everywhere(world, b"old")
-    await asyncio.sleep(5)
-    file = await saved_after_two_waves(world, holders)
-    assert await unrecorded(world, file, "read") == b"later"
-
-
-@known("in a later era every new disk passes for a substitute, since the old one may return")
-@simulated(converges=False)
-async def test_disks_that_are_replaced_one_at_a_time_in_a_later_era_are_only_refilled(world):
-    _, new, content, disks = await saved_meanwhile(world, 7)
-    await give_up(disks)
-    for server in (replaced := world.holders(new)[5:9]):
-        server.key_drive.fill(1_000_000)
-        await empty(world, [server])
-        await restored(world, new, limit_s=60)
-        server.kill()
-        server.start()
-        await asyncio.sleep(10)
-    device = world.device()
-    assert not isinstance(await outcome(device.run(device.grid.create(content))), RefusedError)
-    assert not any(map(carried, replaced))
 
 
 @known("eight founders on their first disks cannot tell a new grid from one that they have forgotten")

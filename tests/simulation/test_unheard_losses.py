@@ -8,7 +8,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import UnavailableError, UnvouchedError
 from tests.simulation.machines import outcome
-from tests.simulation.test_eras import empty
+from tests.simulation.test_eras import declare_lost, empty
 from tests.simulation.world import simulated
 
 
@@ -37,7 +37,7 @@ async def test_a_final_removal_does_not_pass_over_a_lost_directory_in_an_inner_t
     await device.run((device.grid.path(top.cap) / "tree/inner").remove(recursive=True))
     await asyncio.sleep(20)
     await empty(world, world.holders(inner))
-    await create(lost=True)  # A new file reopens the group.
+    await declare_lost(world)
     with pytest.raises(UnvouchedError):
         await (witness := world.device()).run(witness.grid.file(inner.cap).read())
 

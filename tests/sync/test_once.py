@@ -15,6 +15,7 @@ from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.frontends.sync import engine
 from tenfold.frontends.sync.memory.record import DamagedError, Record
 from tests.live_grid import tenfold as run
+from tests.lost_disks import declare_lost
 from tests.members.test_collisions import caseless, needs_fuse  # noqa: F401
 
 TREE = {"a.txt": b"a", "empty": b"", "été 木/b.txt": b"b", "d/e/large": bytes(range(256)) * 9000}
@@ -336,7 +337,7 @@ class TestOnAGridOfItsOwn:
         live.kill(*range(7))
         live.wipe(*range(7))
         live.start(*range(10))
-        live.cli("put", "-", stdin=b"the group has begun afresh")
+        declare_lost(live)
         assert "unavailable" in a.once(code=3)
         live.cli("revive", "-r", a.cap)
         live.cli("put", "-", f"{a.cap}/later", stdin=b"later")

@@ -12,7 +12,6 @@ from tenfold.admin import access, holdups, traffic
 from tenfold.admin.census import LACK_MEMBERS, Census, NamelessError, listed_servers
 from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
-    GONE_DISK_ADVICE,
     Blockage,
     Losses,
     count_undecided,
@@ -28,6 +27,7 @@ from tenfold.admin.suspects import find_suspects
 from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
+from tenfold.config.disks import DataDisk
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, load_server
@@ -213,7 +213,7 @@ async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[
 def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Finding]:
     """Servers that answer but cannot catch up leave files unavailable."""
     if (losses := Losses.of(statuses)).warning:
-        yield (_problem if losses.headline else _note)(losses.warning)
+        yield _problem(losses.warning)
     elif renewed := {prefix for status in statuses if status for prefix, _ in status.old_files}:
         yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
     if undecided := count_undecided(statuses):
@@ -243,15 +243,8 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
 
 
 def _hung(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
-    """A server that awaits its disk reports a full key folder as it does a hung disk."""
-    stalled = {server: status.awaits_disk for server, status in statuses.items() if status and is_hung(status)}
-    if hung := [server for server in stalled if not stalled[server]]:
+    if hung := [server for server, status in statuses.items() if status and is_hung(status)]:
         yield _note(f"the disks of {_names(hung, NAMED_SERVERS)} have hung, so those servers count as down")
-    if waiting := [server for server in stalled if stalled[server]]:
-        yield _note(
-            f"{_names(waiting, NAMED_SERVERS)} count as down: no room is left beside their keys, or their disks have"
-            " hung. Their volunteers' 'tenfold doctor' says which"
-        )
 
 
 def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
@@ -289,10 +282,7 @@ def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Ite
     grade = _problem if blockage.full or len(causes) > TOTAL_SHARES - WRITE_QUORUM else _note
     for cause in sorted(set(causes.values())):
         names = _names([server for server in causes if causes[server] == cause], NAMED_SERVERS)
-        advice = f"add {cause} or servers, or delete files"
-        if cause == "key folder":
-            advice = f"put their missing disks back, or else on each, {GONE_DISK_ADVICE}"
-        yield grade(f"no new files fit in the {cause} of {names}; {advice}")
+        yield grade(f"no new files fit in the {cause} of {names}; add {cause} or servers, or delete files")
     if filled := [
         one for one, status in statuses.items() if status and has_no_room(status.used_bytes, status.disk_bytes)
     ]:
@@ -355,6 +345,7 @@ def _data_folder(server: ServerFolder) -> Finding:
     data = server.settings.data
     try:
         server.check_mounted()
+        DataDisk(server).check_not_empty()
     except TenfoldError as error:
         return _problem(str(error))
     if not server.never_started and not (data.is_dir() and any(data.iterdir())):
@@ -379,14 +370,9 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
     yield from (_note(f"it is still handing over. {holdup}") for holdup in holdups.owed(status))
     yield from (_problem(f"it lacks history. {holdup}") for holdup in holdups.missed(status))
     if (losses := Losses.of([status])).warning:
-        yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
+        yield _problem(f"on this server, {losses.warning}")
     if status.lacks_members:
         yield _problem(f"this server and all that it has asked {LACK_MEMBERS}")
-    if status.awaits_disk:
-        yield _note(
-            "it writes new saves twice, in case its earlier disk returns, and refuses those that do not fit in a"
-            f" quarter of the room beside its keys; if that disk is gone, {GONE_DISK_ADVICE}"
-        )
     if status.uncarried_bytes:
         yield _problem(
             f"{show_size(status.uncarried_bytes)} of shares that were saved while this disk was missing wait in the"
@@ -394,10 +380,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         )
     if status.disk_stalled_ms >= STALLED_MS:
         stalled_s = status.disk_stalled_ms // 1000
-        if status.awaits_disk and _is_full(server.path):
-            yield _problem(
-                f"saves have waited {stalled_s} s for room in the server's own folder; free some on its disk"
-            )
+        if _is_full(server.path):
+            yield _problem(f"the server has waited {stalled_s} s for room in its own folder; free some on its disk")
         else:
             yield _problem(f"the disk has not finished a write for {stalled_s} s")
     if status.traffic and (shortage := traffic.shortage(status.traffic)):

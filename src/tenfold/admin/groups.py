@@ -18,28 +18,14 @@ HUNG_MS = 10_000
 NEARLY_FULL = 0.8
 CATCH_UP_S = 20
 """A server that has just started is given this long."""
-SUBSTITUTES_ADVICE = (
-    "If this began when disks were put back, the newest saves are in the data folders that were used meanwhile: go"
-    " back to those, and then put back three disks at a time. Delete none of those folders until every file has ten"
-    " shares."
-)
 LOST_DISKS_ADVICE = (
-    f"The files there are unavailable. {SUBSTITUTES_ADVICE} If disks are missing, put them back. If they are gone,"
-    " each file's writer must run 'tenfold revive'."
+    "The files there are unavailable, and no new ones can be made. If disks are missing, put them back. If this began"
+    " when data folders were swapped, go back to those that were used last. If the disks are gone for good, a volunteer"
+    " runs 'tenfold server declare-lost', and each file's writer runs 'tenfold revive'."
 )
 OLD_FILES_ADVICE = (
-    f"They are read again once seven of their servers have the disks back. {SUBSTITUTES_ADVICE} If the disks are gone,"
-    " each file's writer must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
-)
-GONE_DISK_ADVICE = "stop the server, remove progress/substitute* from its own folder, and start it again"
-BLANK_ADVICE = (
-    f"{SUBSTITUTES_ADVICE} If disks are missing, put them back. If they are gone, each file's writer must run"
-    f" 'tenfold revive' with a copy, and each of those disks' volunteers must {GONE_DISK_ADVICE}."
-)
-STRANDED_ADVICE = (
-    "The servers have no room beside their keys to carry more over to the lost disks, and refuse new files. If the"
-    " disks are to be put back, keep the data folders that are in use now, and put back three disks at a time, waiting"
-    f" in between until the new files have ten shares. If they are gone, each volunteer must {GONE_DISK_ADVICE}."
+    "The disks have been declared lost, so each file's writer must run 'tenfold revive';"
+    " 'tenfold cp -r --salvage' copies out what is left."
 )
 
 
@@ -52,23 +38,13 @@ class Losses(NamedTuple):
     """Those that have lost seven disks, and have not begun a new era."""
     files: int
     """Those from before a new era, which are unavailable."""
-    stranded: bool = False
-    """Putting the disks back would take more shares of new files away than they can spare."""
-    blank: int = 0
-    """Groups in a new era that have no trace of their older files, while the disks may yet return."""
 
     @classmethod
     def of(cls, statuses: Iterable[Status | None]) -> "Losses":
         heard = list(filter(None, statuses))
         groups = {prefix for status in heard for prefix in status.bereft_groups}
         files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
-        blank = {prefix for status in heard for prefix in status.blank_groups}
-        # Release 0.4.0 did not log that. It shows when all ten holders await a disk, and none knows of an older file.
-        unsure = (one for one in heard if one.awaits_disk and not one.logs_blanks)
-        traceless = Counter(prefix for one in unsure for prefix, count in one.old_files if not count)
-        blank.update(prefix for prefix, holders in traceless.items() if holders >= TOTAL_SHARES)
-        stranded = sum(bool(status.stranded_files) for status in heard)
-        return cls(len(groups), files, stranded > min(LIARS, len(heard) // 2), len(blank))
+        return cls(len(groups), files)
 
     @property
     def headline(self) -> str:
@@ -76,21 +52,17 @@ class Losses(NamedTuple):
         if self.groups:
             verb = "has" if self.groups == 1 else "have"
             return f"{counted(self.groups, 'group')} of files {verb} lost too many disks"
-        if self.blank:
-            return f"{counted(self.blank, 'group')} lost all ten disks, and no older file there can be read"
         if self.files:
             return f"{counted(self.files, 'file')} cannot be read, because too many disks were lost"
         return ""
 
     @property
     def advice(self) -> str:
-        cases = (self.groups, LOST_DISKS_ADVICE), (self.blank, BLANK_ADVICE), (self.files, OLD_FILES_ADVICE)
-        advice = next((advice for count, advice in cases if count), "")
-        return f"{advice} {STRANDED_ADVICE}".lstrip() if self.stranded else advice
+        return LOST_DISKS_ADVICE if self.groups else OLD_FILES_ADVICE if self.files else ""
 
     @property
     def warning(self) -> str:
-        return f"{self.headline}. {self.advice}" if self.headline else self.advice
+        return f"{self.headline}. {self.advice}" if self.headline else ""
 
 
 def count_unrecoverable(statuses: Iterable[Status | None]) -> int:
@@ -117,11 +89,9 @@ def is_hung(status: Status) -> bool:
 
 
 def what_is_full(status: Status) -> str:
-    """Why a server refuses new files and growth: "disk", "key folder", "memory", or nothing."""
+    """Why a server refuses new files and growth: "disk", "memory", or nothing."""
     if status.used_bytes + MAX_RUN_CHUNKS * RECORD_BYTES >= NEARLY_FULL * status.disk_bytes:
         return "disk"
-    if status.awaits_disk and status.stranded_files:
-        return "key folder"
     return "memory" if status.list_bytes > status.list_limit_bytes else ""
 
 
@@ -218,9 +188,7 @@ def find_blockage(
             unpolled = not quorum.is_polled(view, up)
             if group in polls:  # This also shows who has lost a disk, and so counts for less.
                 unpolled = not quorum.is_answered(view, polls[group], roster.barred, current=True)
-            if len(able) < WRITE_QUORUM and (
-                unpolled or not quorum.is_recorded(view, up, roster.barred, takeover=True)
-            ):
+            if len(able) < WRITE_QUORUM and (unpolled or not quorum.is_recorded(view, up, roster.barred)):
                 awaited += view.everyone
         gone = () if unpolled else roster.barred
         if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:

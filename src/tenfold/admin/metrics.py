@@ -86,7 +86,6 @@ def _own(status: Status) -> Iterator[Metric]:
         ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
         ("groups", "Groups of files that it holds a share of, or that need it while it leaves.", status.groups),
         ("bereft_groups", f"Its groups that have lost too many disks. {LOST_DISKS_ADVICE}", losses.groups),
-        ("blank_groups", "Its groups that lost all ten disks, whose older files nobody can count.", losses.blank),
         ("old_files", "Its files that are unavailable since their group lost too many disks.", losses.files),
         ("unrecoverable_files", "Its files of which repair finds under three shares.", unrecoverable),
         ("connections", "Devices and servers connected to it.", status.connections),

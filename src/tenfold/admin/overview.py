@@ -103,8 +103,6 @@ class Overview(msgspec.Struct):
     blocked_groups: int = 0
     """Groups whose files wait for servers that are down."""
     features_on: tuple[str, ...] = ()
-    stranded: bool = False
-    """As in `Losses`."""
     unreadable_groups: int = 0
     unsavable_groups: int = 0
     full_groups: int = 0
@@ -113,8 +111,6 @@ class Overview(msgspec.Struct):
     """Repair has found fewer than three shares of each."""
     undecided_files: int = 0
     """An unfinished save keeps each from being read."""
-    blank_groups: int = 0
-    """As in `Losses`."""
     rival_rosters: bool = False
     """Two copies of the cooperative's folder have signed rosters that are in use."""
     moves: bytes = b""
@@ -156,8 +152,6 @@ class Overview(msgspec.Struct):
             unreadable_groups=blockage.unreadable,
             unsavable_groups=blockage.unsavable,
             full_groups=blockage.full,
-            stranded=losses.stranded,
-            blank_groups=losses.blank,
             undecided_files=count_undecided(statuses),
             unrecoverable_files=count_unrecoverable(statuses),
         )
@@ -168,7 +162,7 @@ class Overview(msgspec.Struct):
 
     @property
     def losses(self) -> Losses:
-        return Losses(self.bereft_groups, self.old_files, self.stranded, self.blank_groups)
+        return Losses(self.bereft_groups, self.old_files)
 
 
 def _by_shares(statuses: list[Status]) -> list[int]:

@@ -15,11 +15,12 @@ import msgspec
 
 from tenfold.admin import access, holdups, traffic
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.groups import Losses
+from tenfold.admin.groups import Losses, counted
 from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
+from tenfold.config.disks import accept_disk
 from tenfold.config.members import read_members
 from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, create_server, load_server, mount_point_of, rekey_server
@@ -28,7 +29,9 @@ from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.group_messages import Reopen
 from tenfold.protocol.wire.messages import Message, Refused
 from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, GetStatus, Leave, Status
 from tenfold.server.limits.traffic import TrafficAccount
@@ -36,6 +39,7 @@ from tenfold.server.run import run_server
 
 POLL_S = 0.25
 START_S = 60
+DECLARING_S = 30
 CHOSEN_ON_JOINING = ("disk", "bandwidth", "traffic", "renewal", "listen", "address", "router", "metrics")
 
 
@@ -47,15 +51,28 @@ class _RestingError(UnavailableError):
     pass
 
 
+class _Once(argparse.Action):
+    def __call__(
+        self, parser: argparse.ArgumentParser, namespace: argparse.Namespace, value: object, _: str | None = None
+    ) -> None:
+        if getattr(namespace, self.dest) is not None:
+            raise argparse.ArgumentError(self, "a server has one data folder; for a second disk, run a second server")
+        setattr(namespace, self.dest, value)
+
+
 def add_server(parser: argparse.ArgumentParser) -> None:
     verbs = Verbs(parser, "the server's own folder, with its keys and settings", default=SERVER_FOLDER)
     join = verbs.add("join", _join, "set a server up from its invitation")
     add_code(join)
-    join.add_argument("--data", type=folder, required=True, metavar="FOLDER", help="a new folder for its shares")
+    join.add_argument(
+        "--data", type=folder, required=True, action=_Once, metavar="FOLDER", help="a new folder for its shares"
+    )
     for name in CHOSEN_ON_JOINING:
         join.add_argument(f"--{name}", type=checked(SETTINGS[name].check), help=SETTINGS[name].meaning)
     add_code(verbs.add("rekey", _rekey, "give the server the key in a new invitation, and keep its data"))
     verbs.add("run", lambda arguments: run_server(arguments.dir), "run the server in the foreground")
+    verbs.add("accept-disk", _accept_disk, "let the server start on a new disk, or on a folder that it has refused")
+    verbs.add("declare-lost", _declare_lost, "give up the lost disks of this server's groups, so that new files work")
     status = verbs.add("status", _status, "show how the running server is")
     status.add_argument("--json", action="store_true", help="print JSON")
     status.add_argument("--wait", action="store_true", help="first wait until it runs and has caught up")
@@ -83,6 +100,34 @@ def _join(arguments: argparse.Namespace) -> None:
 def _rekey(arguments: argparse.Namespace) -> None:
     rekey_server(arguments.dir, read_invitation(arguments.code, Role.SERVER))
     print("The server has its new key. Start it again.")
+
+
+def _accept_disk(arguments: argparse.Namespace) -> None:
+    accept_disk(server := load_server(arguments.dir))
+    print(f"The server will start on {server.settings.data} as it is, and fetch what that lacks. Start it now.")
+
+
+async def _declare_lost(arguments: argparse.Namespace) -> None:
+    """Every server is asked, since a holder that has kept its disk may be the last to notice."""
+    server, declared, deadline = load_server(arguments.dir), set[Group](), time.monotonic() + DECLARING_S
+    with closing(Census(server.identity)) as census:
+        await census.exchange_news(book := await census.book_of(server))
+        roster, asked = book.roster, listed_servers(book)
+        while asked:
+            heard = {one: status for one, status in zip(asked, await census.statuses(asked), strict=True) if status}
+            lost = {Group(roster.placement.bits, prefix) for one in heard.values() for prefix in one.bereft_groups}
+            if not (lost := {group for group in lost if roster.has_sat(server.entry.key, group)}):
+                break
+            if time.monotonic() > deadline:
+                raise UnavailableError("every holder must run or be revoked first; 'tenfold doctor' names the others")
+            declared |= lost
+            pairs = [(one, group) for one in heard for group in lost if roster.has_sat(one.key, group)]
+            await asyncio.gather(*(census.ask(one, Reopen.of(group)) for one, group in pairs), asyncio.sleep(POLL_S))
+            asked = list(dict.fromkeys(one for one, _ in pairs))
+    if declared:
+        print(f"New files can be made again in {counted(len(declared), 'group')}. Older ones need 'tenfold revive'.")
+    else:
+        print("None of this server's groups is waiting for lost disks.")
 
 
 async def _ask(server: ServerFolder, request: Message) -> Message:
@@ -168,7 +213,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     if status.traffic and (narrowness := traffic.narrowness(status.traffic, rate)):
         print(f"\nIn this grid, {narrowness}.")
     if (losses := Losses.of([status])).warning:
-        print(f"\nOn this server, {losses.warning}" if losses.headline else f"\n{losses.warning}")
+        print(f"\nOn this server, {losses.warning}")
 
 
 def _print_json(server: ServerFolder, state: str, figures: dict[str, object]) -> None:

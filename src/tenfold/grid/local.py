@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 from tenfold.admin.census import Census
@@ -83,7 +84,7 @@ async def statuses(layout: Layout) -> list[Status | None]:
 
 def _start(layout: Layout, folders: Sequence[Path]) -> None:
     try:
-        failures = processes.start(folders, run_server)
+        failures = processes.start(folders, partial(run_server, accepts_disk=True))
     finally:
         layout.write_listing()
     for folder, failure in failures.items():

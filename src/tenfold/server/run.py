@@ -8,12 +8,14 @@ import resource
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import uvloop
 from msgspec.structs import replace
 
 from tenfold.base.tasks import until_one_ends
+from tenfold.config.disks import DataDisk
 from tenfold.config.keys import keep_roster, with_secret
 from tenfold.config.moves import read_moves
 from tenfold.config.running import lock_for_this_process
@@ -25,7 +27,7 @@ from tenfold.net.listener import MAX_STREAMS
 from tenfold.server import huge_pages
 from tenfold.server.limits.traffic import TrafficAccount, turn_away
 from tenfold.server.logs import log_to_stderr
-from tenfold.server.membership import found
+from tenfold.server.membership import Folder, found
 from tenfold.server.server import Server
 from tenfold.server.upgrading import with_required_features
 from tenfold.store.disk import FolderDisk, Stalls
@@ -41,8 +43,8 @@ _UNKNOWN = b"?"
 OPEN_FILES = 2 * MAX_STREAMS
 
 
-def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> None:
-    """Returns after SIGTERM or SIGINT."""
+def run_server(path: Path, on_listening: Callable[[], None] = lambda: None, *, accepts_disk: bool = False) -> None:
+    """Returns after SIGTERM or SIGINT. With `accepts_disk`, it starts on whatever its data folder holds."""
     folder = load_server(path)
     lock_for_this_process(path)
     log_to_stderr()
@@ -50,10 +52,10 @@ def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> N
         log.error(KEY_REPLACED)
     _allow_open_files()
     _spread_collections(folder.entry.key)
-    uvloop.run(until_one_ends(_run(folder, on_listening), huge_pages.keep_gathering()))
+    uvloop.run(until_one_ends(_run(folder, on_listening, accepts_disk), huge_pages.keep_gathering()))
 
 
-async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
+async def _run(folder: ServerFolder, on_listening: Callable[[], None], accepts_disk: bool) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -61,7 +63,7 @@ async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
     traffic = TrafficAccount(folder.path, folder.settings)
     while not stop.is_set():
         try:
-            if traffic.plan().is_spent or await _serve(folder, traffic, stop, on_listening):
+            if traffic.plan().is_spent or await _serve(folder, traffic, stop, on_listening, accepts_disk):
                 await _rest(folder, traffic, stop, on_listening)
                 folder = folder if stop.is_set() else load_server(folder.path)
         except ForgottenError as error:
@@ -83,11 +85,17 @@ async def _rest(
 
 
 async def _serve(
-    folder: ServerFolder, traffic: TrafficAccount, stop: asyncio.Event, on_listening: Callable[[], None]
+    folder: ServerFolder,
+    traffic: TrafficAccount,
+    stop: asyncio.Event,
+    on_listening: Callable[[], None],
+    accepts_disk: bool,
 ) -> bool:
     """Returns whether it stopped because it is out of traffic."""
     settings = folder.settings
     folder.check_mounted()
+    disk = DataDisk(folder, is_accepted=accepts_disk)
+    disk.check_not_empty()
     stalls = Stalls()
     async with AsyncExitStack() as stack:
         store = Store.open(FolderDisk(settings.data, stalls), folder.disk_bytes)
@@ -131,7 +139,7 @@ async def _serve(
             with _listening(settings.metrics):
                 stack.enter_context(serve_metrics(settings.metrics, server.reporter.status))
         with _listening(settings.listen):
-            await server.start(settings.listen)
+            await server.start(settings.listen, partial(_vet, disk))
         server.watch_port(asks_router=settings.asks_router)
         if not store.get_meta(_OWNER):
             with suppress(DiskFullError):
@@ -156,6 +164,25 @@ async def _serve(
         if server.supervisor.failed.is_set():
             raise TenfoldError("the server's background work has stopped, as its log shows; start it again")
     return not stop.is_set()
+
+
+def _vet(disk: DataDisk, folder: Folder) -> None:
+    if folder is Folder.GIVEN_UP:
+        disk.refuse(
+            "was declared lost, and lacks what has been saved since. Go back to the folder that the server last ran"
+            " on. To offer this one's shares for salvage, which at most three servers may do at a time"
+        )
+    elif folder is Folder.STAND_IN:
+        disk.refuse(
+            "stands in for a missing disk, and this release no longer keeps new saves for that disk. Put it back now."
+            " If it is gone for good"
+        )
+    elif folder is Folder.OUTDATED:
+        disk.check_not_moved("not the one that the server last ran on")
+    try:
+        disk.note_start()
+    except OSError as error:  # It is better to start, and serve what it has.
+        log.error("cannot keep notes in the server's own folder", extra={"cause": str(error)})
 
 
 def _check_owner(store: Store, folder: ServerFolder) -> None:

@@ -116,13 +116,7 @@ class Reporter:
             features=tuple(sorted(FEATURES)),
             silent_s=tuple(membership.silent_s().items()),
             departing=membership.departing,
-            uncarried_bytes=membership.carrier.waiting_bytes,
-            stranded_files=membership.carrier.stranded_files,
-            logs_blanks=membership.guard.logs_blanks,
-            awaits_disk=membership.guard.is_logging,
-            blank_groups=tuple(
-                seat.group.prefix for seat in held if seat.since and membership.guard.is_blank(seat.group)
-            ),
+            uncarried_bytes=membership.carried.waiting_bytes,
             unrecoverable=tuple(self._repair.unrecoverable().items()),
             undecided=tuple(self._repair.undecided().items()),
             twin_address=membership.twin_address,

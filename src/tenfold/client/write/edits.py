@@ -62,6 +62,8 @@ class Edit(Struct, eq=False):
     """It may find no file."""
     anew: bool = False
     """If the file's current version cannot be had, it starts from nothing."""
+    revives: bool = False
+    """If the file's group has lost its disks, it declares them lost for good."""
     itself: bool = False
     """It applies even to a pointer. Any other edit goes on to the file that the pointer leads to."""
     keeps_base: bool = False

@@ -171,21 +171,16 @@ class Status(Message):
     owed_files: Count = 0
     owed_examples: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_EXAMPLES)] = ()
     """Files whose slots have moved, and whose new holders have yet to prove their shares."""
-    stranded_files: Count = 0
-    """Saved on a substitute data folder, with no room beside the keys to carry their shares to the real one.
-
-    At least one while new files are refused for lack of that room.
-    """
+    unused_1: Count = 0
+    """Fields go by their places, and release 0.7.0 still sends these."""
     unrecoverable: tuple[tuple[Count, Count], ...] = ()
     """For each group, the prefix and the number of saved files of which repair finds fewer than three shares."""
     twin_address: Address | None = None
     """Where another process keeps announcing itself with this server's key."""
     uncarried_bytes: Count = 0
-    """Shares from a substitute data folder that wait beside the keys, because this one has no room for them."""
-    awaits_disk: bool = False
-    """It runs on a substitute data folder, and keeps beside its keys what the missing one would need."""
-    blank_groups: tuple[Count, ...] = ()
-    """The prefixes of its groups whose older files, if any, are on missing disks alone. Nobody can count those."""
+    """Shares that an earlier release left beside the keys, and for which the data folder has no room."""
+    unused_2: bool = False
+    unused_3: tuple[Count, ...] = ()
     unreachable: bool = False
     """Other servers cannot connect to its port, and introducers do not make up for that."""
     failing_disk: bool = False
@@ -216,8 +211,7 @@ class Status(Message):
     """The `owed_files`, by what they wait for."""
     missed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
     """The files whose earlier versions it keeps failing to get."""
-    logs_blanks: bool = False
-    """Its `blank_groups` are all that there are, since no join in its notes is from release 0.4.0."""
+    unused_4: bool = False
     undecided: tuple[tuple[Count, Count], ...] = ()
     """For each group, the prefix and the number of files that an unfinished save keeps from being read."""
     absent: tuple[Key, ...] = ()

@@ -16,7 +16,7 @@ class Phase(enum.Enum):
     SOUND = enum.auto()
     """The group is not known to have lost its disks."""
     WAITING = enum.auto()
-    """It has, and nothing can be done until they return or a member asks for a new era."""
+    """It has, and nothing can be done until they return or a person declares them lost."""
     REOPENING = enum.auto()
     """It has, and a new era has begun that this holder has yet to join."""
 
@@ -54,21 +54,21 @@ class DiskLoss:
         self._polled_in = self._found = None
 
     def want(self) -> None:
-        """A member needs the group. Without that it waits, since a new era makes its files harder to get back."""
+        """A person has declared the disks lost. Until then the group waits, since a new era gives them up."""
         self._wanted_until = self._host.now() + WANTED_S
 
     @property
     def is_wanted(self) -> bool:
         return self._host.now() < self._wanted_until
 
-    def next_era(self, view: View, slot: int, *, invited: bool) -> int:
+    def next_era(self, view: View, slot: int) -> int:
         """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
         now = self._host.now()
         if not self._found or self._found.holder != view.holders[slot]:
             self._found = _Found(view.holders[slot], view.era, now)
         if self._found.era < view.era:
             return view.era
-        if not (self.is_wanted or invited):
+        if not self.is_wanted:
             raise Setback("too few holders have their disks")
         # A bid for yet another era could arrive late, and take the first new files with it.
         if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < self._found.at + OPENING_S:

@@ -1,13 +1,12 @@
 """What a server writes beside its keys about its data folder. `protocol/membership/rollback.py` says why.
 
-`progress` is one small record, overwritten in place. `substitute` is a log of what the server has done on another
-folder while its own is missing, so that the missing one and this log together have forgotten nothing.
+`progress` is one small record, overwritten in place. `substitute` is a log of the groups that the server has joined on
+another folder while its own is missing. Should that one return, it is still good for all other groups.
 """
 
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 
@@ -19,33 +18,32 @@ from tenfold.store.volume import NO_SPACE
 
 _RECORD = "progress"
 _LOGS = "substitute", "substitute-b"
+"""Only releases before 0.8.0 begin the second."""
 _RECORD_BYTES = 512
 _SPARE_BYTES = 4096
 """The log's file is never shorter, so that a server with a new data folder can join although this disk is full."""
-SLACK_BYTES = 16 << 20
-"""Once the log is this much more than twice what it was, it is written to the other file without outdated states."""
 
 
 class Joined(msgspec.Struct, array_like=True, tag=0):
-    """The substitute folder has joined a group. Its states of this era and later follow, unless the era is 0."""
+    """The substitute folder has joined a group."""
 
     group: Group
-    era: int
+    era: int = 0
     slot: int = NO_SLOT
     sealed: int = 0
     stayed: bool = True
-    """These are for `Reach.after_join`. Release 0.4.0 left them out, and gave era 0 unless it had stayed."""
-    is_blank: bool = False
-    """No holder had any trace of the earlier eras."""
+    """These four are for `legacy.py`. Only releases before 0.8.0 give an era, and then log what changes in it."""
 
 
 class Changed(msgspec.Struct, array_like=True, tag=1):
+    """For `legacy.py`."""
+
     index: bytes
     state: bytes
 
 
 class Swapped(msgspec.Struct, array_like=True, tag=2):
-    """The substitute has gone missing in its turn. What follows is news to it too, should it return."""
+    """The substitute has gone missing in its turn. The joins that follow count against it too, should it return."""
 
     missing: Missing
 
@@ -63,10 +61,7 @@ class _Record(msgspec.Struct, array_like=True):
 
 
 def framed(value: object) -> bytes:
-    return _frame(msgspec.msgpack.encode(value))
-
-
-def _frame(body: bytes) -> bytes:
+    body = msgspec.msgpack.encode(value)
     length = len(body).to_bytes(4, "little")
     return length + zlib.crc32(length + body).to_bytes(4, "little") + body
 
@@ -82,17 +77,6 @@ def bodies_in(raw: bytes) -> Iterator[bytes]:
         at += 8 + length
 
 
-def _condensed(raw: bytes) -> bytes:
-    """A log with only each file's last state on each folder."""
-    kept: dict[object, bytes] = {}
-    folder = 0
-    for number, body in enumerate(bodies_in(raw)):
-        entry = _decode(body)
-        folder += isinstance(entry, Swapped)
-        kept[(folder, entry.index) if isinstance(entry, Changed) else number] = body
-    return b"".join(map(_frame, kept.values()))
-
-
 class KeyNotes:
     """Change `progress` and `missing`, or `append`, and then `write`. Disk errors are raised as OSError."""
 
@@ -103,7 +87,7 @@ class KeyNotes:
         self.synced: Progress | None = None
         """What would outlast a power cut."""
         self._written: Progress | None = None
-        self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
+        self._log = self._written_bytes = self._synced_bytes = 0
         self._unwritten: list[bytes] = []
 
     def load(self) -> list[Entry]:
@@ -130,7 +114,7 @@ class KeyNotes:
 
     def begin_log(self, missing: Missing | None) -> None:
         self.missing, self._unwritten = missing, []
-        self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
+        self._log = self._written_bytes = self._synced_bytes = 0
 
     def append(self, entry: Entry) -> None:
         if self.missing:
@@ -150,34 +134,6 @@ class KeyNotes:
         if frames and self._unwritten is unwritten:
             self._written_bytes += sum(map(len, frames))
             del unwritten[: len(frames)]
-            free_bytes = disk.free_bytes()
-            if 2 * self._condensed_bytes + min(SLACK_BYTES, free_bytes // 4) < self._written_bytes < free_bytes:
-                await self._condense()
-
-    async def _condense(self) -> None:
-        disk, missing, length = self._disk, self.missing, self._written_bytes
-        old, new = _LOGS[self._log], _LOGS[1 - self._log]
-
-        def copy() -> int:
-            raw = disk.read(old, 0, length)
-            if sum(8 + len(body) for body in bodies_in(raw)) < length:
-                raise OSError("the log of the substitute folder is damaged")
-            disk.write(new, 0, data := _condensed(raw))
-            disk.truncate(new, len(data))
-            disk.sync(new)
-            disk.sync_folder()
-            return len(data)
-
-        def switch(record: bytes) -> None:
-            disk.write(_RECORD, 0, record)
-            disk.sync(_RECORD)
-            disk.truncate(old, 0)
-
-        size = await disk.run(copy)
-        if self.missing is missing:
-            self._log = 1 - self._log
-            self._condensed_bytes = self._written_bytes = self._synced_bytes = size
-            await disk.run(partial(switch, self._record()))
 
     def write_at_once(self) -> bool:
         """The same without a thread, if there is only the record to write and the page cache takes it."""

@@ -1,27 +1,38 @@
 """What a server does about the age of its data folder, before it says anything of its groups."""
 
 import asyncio
+import enum
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import partial
 
-from msgspec.structs import replace
-
-from tenfold.protocol.file.state import FileState
-from tenfold.protocol.membership import adoption
 from tenfold.protocol.membership.rollback import Age, Memory, SignedPoint
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.server.membership import doubts
-from tenfold.server.membership.carrier import Carrier
 from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.legacy import Carried, reach_after
 from tenfold.server.membership.local import Local
-from tenfold.server.membership.seat import Seat, unfound
+from tenfold.server.membership.rollback_guard import joins_of
+from tenfold.server.membership.seat import Seat, predates_an_era, unfound
 from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
 
 _FULL_DISK_S = 1.0
+_CARRIED_RETRY_S = 30.0
+
+
+class Folder(enum.Enum):
+    """What starting on a data folder would mean."""
+
+    LAST_USED = enum.auto()
+    """Nothing that the server has acknowledged since is on another folder, as far as the key folder shows."""
+    OUTDATED = enum.auto()
+    """It is empty, or a backup, or the server has joined groups on another folder since."""
+    GIVEN_UP = enum.auto()
+    """It is outdated, and was declared lost. Files that were saved since may have few shares without the other."""
+    STAND_IN = enum.auto()
+    """An earlier release kept its saves for a missing folder, which counts as old once this one starts."""
 
 
 async def _patiently(work: Callable[[], Awaitable[None]]) -> None:
@@ -36,21 +47,29 @@ class DiskCheck:
         self,
         local: Local,
         heartbeat: Heartbeat,
-        carrier: Carrier,
+        carried: Carried,
         seats: Callable[[], list[Seat]],
         stop_duties: Callable[[], None],
     ) -> None:
         self._local = local
         self._heartbeat = heartbeat
-        self._carrier = carrier
+        self._carried = carried
         self._seats = seats
         self._stop_duties = stop_duties
         self._age = Age.UNPROVEN
         self._reminded = asyncio.Event()
 
-    async def judge(self) -> None:
+    async def judge(self) -> Folder:
         """Ask the key folder."""
-        self._age = await self._local.guard.judge()
+        guard = self._local.guard
+        self._age = await guard.judge()
+        if self._age is Age.RETURNED and guard.was_carrying:
+            return Folder.LAST_USED
+        if guard.was_carrying:
+            return Folder.STAND_IN
+        if self._age is Age.OLD or guard.since_return():
+            return Folder.GIVEN_UP if predates_an_era(self._local) else Folder.OUTDATED
+        return Folder.LAST_USED
 
     def remind(self, reminder: SignedPoint) -> None:
         """A neighbour says how far it has seen this server get."""
@@ -62,7 +81,7 @@ class DiskCheck:
         with suppress(StoreError):
             await asyncio.gather(_patiently(self._begin), self._heartbeat.greet())
             local.spawn(local.guard.run())
-            local.spawn(self._carrier.run())
+            local.spawn(self._take_waiting_shares())
             while True:
                 if self._reminded.is_set():
                     self._reminded.clear()
@@ -80,10 +99,16 @@ class DiskCheck:
             for seat in self._seats():
                 self._follow_substitutes(seat)
         self._allow_for_a_torn_log()
-        await self._carrier.take_in()
+        await self._carried.take_shares()
         if self._age is Age.RETURNED:
             await self._learn_from_substitute()
         await guard.begin_run(self._age)
+
+    async def _take_waiting_shares(self) -> None:
+        with suppress(StoreError):
+            while self._carried.waiting_bytes:
+                await asyncio.sleep(_CARRIED_RETRY_S)
+                await self._carried.take_shares()
 
     async def _begin_again(self) -> None:
         self._forget()
@@ -108,11 +133,9 @@ class DiskCheck:
             seat.distrust(forgotten=True)
 
     def _follow_substitutes(self, seat: Seat) -> None:
-        """With their log, a folder that has returned stands where they stood. They log nothing of the first era."""
-        joins, reach = self._local.guard.joins_since_return(seat.group), seat.reach
-        for join in joins:
-            slot = reach.slot if join.slot == NO_SLOT else join.slot
-            reach = reach.after_join(slot, join.era, join.sealed, stayed=join.stayed)
+        """A folder that has returned is old in the groups that they have joined, unless they logged all since."""
+        joins = joins_of(self._local.guard.since_return(), seat.group)
+        reach = reach_after(seat.reach, joins)
         is_logged = all(join.era for join in joins) and reach.since <= seat.view.era
         seat.distrust(forgotten=not is_logged)
         if is_logged:
@@ -120,19 +143,7 @@ class DiskCheck:
             seat.restate()
 
     async def _learn_from_substitute(self) -> None:
-        local = self._local
         log.warning("the data folder that was missing is back; keep the one used meanwhile until files have ten shares")
         for seat in self._seats():
             doubts.forget(seat)
-        for index, logged in local.guard.substituted():
-            await local.files.learn(index, partial(self._with_logged, index, logged))
-
-    def _with_logged(self, index: bytes, logged: FileState, before: FileState) -> FileState:
-        """No substitute has acknowledged a version of an earlier era, and a doubt about one could block the file."""
-        least = self._local.guard.logged_from(index)
-        copies = tuple(copy for copy in logged.copies if copy.header.sequence >= least)
-        logged = replace(logged, copies=copies, doubts=tuple(one for one in logged.doubts if one.sequence >= least))
-        after = adoption.adopt(before, index, [logged])
-        for header in adoption.unsettled(before, after, [logged]):
-            doubts.open_lost_case(self._local.store, header)
-        return after
+        await self._carried.take_states(self._local.guard.since_return())

@@ -50,7 +50,7 @@ async def has_remnants(session: Session, cap: Cap) -> bool:
     """For a file that is unavailable. A group that has lost its disks can tell only in a new era, which this begins."""
     peers = session.peers
     for link in peers.links_to(peers.groups.view(cap.index).bidders):
-        link.send(Reopen(cap.index), lambda reply: None)
+        link.send(Reopen(cap.index, is_declared=True), lambda reply: None)
     try:
         await session.file(cap).own_header()
     except UnavailableError as error:
