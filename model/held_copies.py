@@ -74,10 +74,9 @@ class Holder:
         if any(c.day > holding.signed_day(c.header) and not old.copy(c.header.id, c.share) for c in new.copies):
             self.undated.add(file)
         for copy in (copy for copy in old.copies if not new.copy(copy.header.id, copy.share)):
-            newer = holding.replacement(new)
-            nights = holding.nights_of(copy, new, holding.day_of(newer, self.clock_for(newer)))
+            nights = holding.nights_of(copy, new, holding.leaving_day(new, self.clock_for(header)))
             is_spared = self.without == "unconfirmed" and copy.header.version != old.floor()
-            if nights.last and not (is_spared or (self.without == "deletions" and newer.deleted)):
+            if nights.last and not (is_spared or (self.without == "deletions" and new.final_deletion())):
                 self.hold(copy.header, nights, copy.missing)
 
     def hold(self, header, nights, missing):
@@ -108,7 +107,7 @@ class Holder:
         held, state = self.shelf.get(file, {}), self.state(file)
         if self.without == "compare-unsettled" or [c.header.version for c in state.copies] == [state.floor()]:
             return held, []
-        return held, [copy.header for copy in state.copies if copy.day < self.now_s // DAY_S]
+        return held, [copy.header for copy in state.copies if copy.day < (self.now_s + SLACK_S) // DAY_S]
 
     def write(self, header, base=None, changed=()):
         """From a device. With a saved `base`, it takes only the chunks that have `changed`. Whether it acknowledges."""
@@ -136,7 +135,7 @@ class Holder:
 
 
 class Group:
-    """The liars keep nothing. They list whatever does most harm, and a fourth liar holds no slot."""
+    """The liars keep nothing. They list whatever does most harm."""
 
     def __init__(self, world):
         self.world, self.random, self.without = world, world.random, world.without
@@ -152,7 +151,7 @@ class Group:
 
     def lists(self, asker, file, silent, lie):
         """By version, the midnights that each server lists. The liars list every version for `lie`."""
-        liars = LIARS + (self.without in ("four", "only-holders"))
+        liars = LIARS + (self.without == "four")
         found = {}
         for server in (server for server in self.servers if server is not asker and server not in silent):
             for header, hold in server.versions(file).items():
@@ -214,7 +213,7 @@ class Group:
             "no-current": all(one.missing or one.header.version < state.floor() for one in state.copies),
             "any-number": any(header.sequence >= one.header.sequence for one in state.copies),
         }.get(self.without)
-        nights = vouching.so_far(vouching.vouched(listed), holder.now_s)
+        nights = vouching.to_adopt(vouching.vouched(listed), holder.now_s, is_saved=header.version == state.floor())
         if header.deleted or is_coming or is_barred or not nights.last:
             return True
         if (missing := own.missing if own else first_chunks(header.chunks)) and not holder.is_full:
@@ -264,6 +263,9 @@ class Group:
 
     def is_quiet(self):
         """Repair runs with all in reach. A keeper replaces a disk only when no server is catching up."""
+        for holder in self.holders:
+            for file in self.files():
+                self.catch_up(holder, file, ())
         caught_up = [self.mend(holder) for holder in self.holders]
         for holder in self.holders:
             holder.sync()

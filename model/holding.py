@@ -16,6 +16,8 @@ can be left out, and the model then fails.
 | prolonged | Something is held for a midnight that is still to come |
 | stuck | With every server in reach and room on every disk, a former holder waits for ever |
 
+A later save of the member's from before that midnight may stand in for the version, although it was never confirmed.
+
 It leaves out the shelf's format, rot, and uploads that take over an hour. It assumes that repair has run before a disk
 is lost or the first slot moves. Until then, a chunk's third share may lie in an older copy that nobody has to pass on.
 """
@@ -47,7 +49,6 @@ RULES = {
     "logged": "a copy's day outlasts a crash",
     "never-give-way": "holds do not give way to repair on a full disk",
     "four": "it takes four to vouch",
-    "only-holders": "a server that never had a slot vouches for nothing",
     "undated-copies": "repair does not believe a signed day",
     "dating": "a repaired copy gets the day that four list",
     "ask-again": "it asks again while silent holders could make the copy older",
@@ -240,11 +241,18 @@ class World:
             before = [header for header in self.saved[files.pop()] if holding.signed_day(header) < night]
             if not before or (header := before[-1]).deleted:
                 raise Failure("torn")
-            listed = (server.versions(header.index).get(header) for server in self.group(header).servers)
-            listers = sum(hold.nights.covers(night) for hold in listed if hold)
-            if listers <= LIARS or self.group(header).lost_chunks(header):
+            later = (
+                one for one in self.headers.values() if one.index == header.index and one.version >= header.version
+            )
+            readable = [one for one in later if not one.deleted and self.can_read(one, night)]
+            if not readable:
                 raise Failure("lost")
-            files += self.names[header.id]
+            files += self.names[max(readable, key=lambda one: one.version).id]
+
+    def can_read(self, header, night):
+        listed = (server.versions(header.index).get(header) for server in self.group(header).servers)
+        listers = sum(hold.nights.covers(night) for hold in listed if hold)
+        return listers > LIARS and holding.signed_day(header) < night and not self.group(header).lost_chunks(header)
 
     def drain(self):
         for group in self.groups:

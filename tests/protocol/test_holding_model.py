@@ -29,7 +29,7 @@ def test_three_liars_add_no_midnight_to_what_an_honest_holder_lists(lie):
 
 def test_a_version_that_is_held_for_no_midnight_is_passed_on_too():
     own = Nights(101, 100)
-    assert vouching.so_far(vouching.vouched([own] * 4), NOON_S) == own
+    assert vouching.to_adopt(vouching.vouched([own] * 4), NOON_S) == own
     assert vouching.falls_short(NO_NIGHTS, vouching.owed(own, [own] * 3, 0), NOON_S)
     assert not vouching.falls_short(own, vouching.owed(own, [own] * 3, 0), NOON_S)
 

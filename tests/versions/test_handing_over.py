@@ -146,18 +146,6 @@ async def test_a_successors_bare_word_that_it_is_done_frees_nothing(world, grid)
     assert (await shelved(leaver, file), await causes(leaver)) == (3, [Holdup.FEW_SHARES])
 
 
-@on_device(servers=11, group_bits=0)
-async def test_a_successor_that_gives_no_verdicts_takes_over_by_its_list_and_its_digest(world, grid):
-    file, _ = await edited(world, grid)
-    await settled()
-    leaver, [successor] = world.holders(file)[0], set(world.servers) - set(world.holders(file))
-    mender = successor.server.history.mender
-    successor.server.handle(MendKept, lambda peer, asked: mender.mend_now(peer, MendKept(asked.index, asked.verify)))
-    await leave(leaver)
-    await until_left(leaver, 120)
-    assert (await shelved(leaver, file), await shelved(successor, file)) == (0, 3)
-
-
 async def with_unconfirmed_appends(world, grid, pause=settled):
     files = [await grid.create(b"first") for _ in range(4)]
     for file in files:

@@ -4,7 +4,6 @@ Each server lists the midnights at which it had a version. A copy that has not b
 
 1. A holder adopts a version for the midnights that four others list. One of those is honest, so three liars cannot
    pass a thief's version off as an older one. A saved version is on four honest holders, so they cannot hide it either.
-   Only the group's holders and former holders count.
 2. A copy that repair brings is dated today, whatever its header says, and then gets its true day by rule 1. Until then
    the holder would free it, so it does not count as caught up. It asks again while silent holders could make it older.
 3. A former holder frees a version only once the slot's holder has it on disk for all the midnights that four may list.
@@ -33,17 +32,28 @@ def vouched(listed: Collection[Nights], silent: int = 0) -> Nights:
     return Nights(max(1, first), last) if first <= last + 1 else NO_NIGHTS
 
 
-def so_far(nights: Nights, now_s: int) -> Nights:
-    """Without the midnights that are still to come. Nothing is left of a hold that has ended."""
-    last = min(nights.last, (now_s + SLACK_S) // DAY_S)
+def to_adopt(nights: Nights, now_s: int, *, is_saved: bool = False) -> Nights:
+    """Unless a version `is_saved` and the newest that is, those who still have it may be about to free it.
+
+    Around midnight, each version of a busy file would then be adopted. So only midnights that are surely past count.
+    """
+    is_decided = is_saved or nights.last <= (now_s + SLACK_S) // DAY_S
+    return _until(nights, now_s, now_s + (SLACK_S if is_decided else -SLACK_S))
+
+
+def _until(nights: Nights, now_s: int, until_s: int) -> Nights:
+    """Nothing is left of a hold that has ended."""
+    last = min(nights.last, until_s // DAY_S)
     is_held = nights.first <= last or last == nights.last
     return Nights(nights.first, last) if is_held and last >= nights_held(now_s).start else NO_NIGHTS
 
 
 def falls_short(own: Nights, wanted: Nights, now_s: int) -> bool:
     """Whether a hold is wanted for a midnight that `own` lacks, and that still counts."""
-    first, last = so_far(wanted, now_s)
-    return own.last < last or max(first, nights_held(now_s).start) < min(own.first, last + 1)
+    (first, last), earliest = _until(wanted, now_s, now_s + SLACK_S), nights_held(now_s).start
+    if first > last:  # It saw no midnight, so any hold will do.
+        return own.last < earliest
+    return own.last < last or max(first, earliest) < min(own.first, last + 1)
 
 
 def owed(own: Nights, others: Collection[Nights], silent: int) -> Nights:

@@ -122,6 +122,8 @@ class KeptCustody(Message):
 
     share: Slot
     verdicts: Annotated[list[Custody], msgspec.Meta(max_length=MAX_LISTED)]
+    nights: Annotated[tuple[Nights, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
+    """For each, the midnights for which it has all of that share on its disk."""
 
 
 HistoryRequest = GetKept | GetKeptHeaders | CompareKept | MendKept

@@ -119,9 +119,9 @@ class Auditor:
             await self._peers.ask(key, MendKept(header.index, verify=True), TIMEOUT_S)
 
     async def _any_earlier(self, current: Header) -> Header | None:
-        if current.history and current.history.kept != NO_NAME:
+        if self._store.archive.card(current.index) or (current.history and current.history.kept != NO_NAME):
             with suppress(Refusal):  # This server's own list may have rotted.
-                if listed := (await self._kept.versions(None, GetKept(current.index))).versions:
+                if listed := (await self._kept.versions(None, GetKept(current.index, with_held=True))).versions:
                     request = GetKeptHeaders(current.index, [self._host.random.choice(listed).id])
                     return next(map(Header.parse, (await self._kept.headers(None, request)).headers), None)
         return None

@@ -49,14 +49,18 @@ async def challenge(peers: Peers, key: bytes, header: Header, share: int, span: 
 async def challenge_kept(peers: Peers, key: bytes, header: Header, span: Span) -> Outcome:
     """For an earlier version. Holders thin, move and rewrite those at any moment, so a refusal must be repeated."""
     for _ in range(2):
-        listing = await peers.ask(key, GetKept(header.index), TIMEOUT_S)
+        listing = await peers.ask(key, GetKept(header.index, with_held=True), TIMEOUT_S)
         versions = listing.versions if isinstance(listing, KeptVersions) else []
         if not (claim := next((one for one in versions if one.id == header.id and one.is_whole), None)):
             return Outcome.OWED
         request = Fetch(header.index, header.id, claim.share, *span, kept=True, audit=True)
         reply = await peers.ask(key, request, TIMEOUT_S)
         if isinstance(reply, Records):
-            return Outcome.PROVED if _is_proof(reply, header, claim.share, span, closed=True) else Outcome.FAILED
+            return (
+                Outcome.PROVED
+                if _is_proof(reply, header, claim.share, span, closed=bool(header.history))
+                else Outcome.FAILED
+            )
         if not (isinstance(reply, Refused) and reply.reason in (Reason.DAMAGED, Reason.NOT_HELD)):
             return Outcome.OWED
     return Outcome.FAILED

@@ -6,7 +6,9 @@ from contextlib import suppress
 
 from tenfold.base.tasks import Tasks
 from tenfold.format.refusal import Refusal
+from tenfold.protocol.file import vouching
 from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.file.holding import NO_NIGHTS, Nights
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.history_messages import KeptCustody
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
@@ -18,6 +20,9 @@ from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 _MAX_UNCOLLECTED = 1024
 
+Whole = dict[tuple[bytes, int], Nights]
+"""By version and share, the midnights of the copies that lack nothing."""
+
 
 class Custodian:
     """`verify` reads a file's shelf, and notes what has rotted."""
@@ -28,8 +33,8 @@ class Custodian:
         self._shares, self._store, self._membership, self._holds = shares, shares.store, membership, holds
         self._verify = verify
         self._reading: Tasks[bytes] = Tasks()
-        self._read_back: dict[bytes, set[tuple[bytes, int]]] = {}
-        """By file, the versions and shares that were sound. Reading may outlast a request, so the next gets them."""
+        self._read_back: dict[bytes, tuple[Whole, Whole]] = {}
+        """By file, its sound earlier and current versions. Reading may outlast a request, so the next gets them."""
 
     async def close(self) -> None:
         await self._reading.close()
@@ -42,34 +47,40 @@ class Custodian:
             self._reading.start(index, self._read(index))
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._reading.wait(index), within_s)
-        if (sound := self._read_back.pop(index, None)) is None:
+        if index not in self._read_back:
             return None
+        sound, current = self._read_back.pop(index)
         state = await self._store.load(index)
-        sound &= await self._whole(index)
+        whole = await self._whole(index)
+        sound = {key: nights for key, nights in sound.items() if key in whole}
         # Whoever is changing the list may be freeing it, for a holder that has had this slot in between.
         if (slot := self._membership.seat(index).slot) == NO_SLOT or self._store.archive.is_changing(index):
             return None
         here = {copy.header.id: Custody.CURRENT for copy in state.copies if copy.share == slot}
         here |= {version: Custody.WHOLE for version, share in sound if share == slot}
-        return KeptCustody(slot, [here.get(version, excuses[version]) for version in versions])
+        current = {key: nights for key, nights in current.items() if state.copy(*key)}
+        nights = (sound.get((one, slot), NO_NIGHTS).joined(current.get((one, slot), NO_NIGHTS)) for one in versions)
+        return KeptCustody(slot, [here.get(version, excuses[version]) for version in versions], tuple(nights))
 
     async def _read(self, index: bytes) -> None:
-        sound = set[tuple[bytes, int]]()
+        found = Whole(), Whole()
         with suppress(Refusal, DiskFullError, StoreError), self._store.working_for(Urgency.REPAIR):
-            whole = await self._whole(index)
+            whole, copies = await self._whole(index), (await self._store.load(index)).copies
             await self._verify(index)
             for copy in await self._holds.off_shelf(index):
                 for first in range(0, copy.header.chunks * (not copy.missing), MAX_RUN_CHUNKS):
                     await self._shares.records(copy, first, min(MAX_RUN_CHUNKS, copy.header.chunks - first))
             await self._store.durable(index)
             await self._holds.sync()
-            sound = whole
-        self._read_back[index] = sound
+            found = whole, {(c.header.id, c.share): vouching.since(c.day) for c in copies if not c.missing}
+        self._read_back[index] = found
         if len(self._read_back) > _MAX_UNCOLLECTED:
             del self._read_back[next(iter(self._read_back))]
 
-    async def _whole(self, index: bytes) -> set[tuple[bytes, int]]:
-        held = {(copy.header.id, copy.share) for copy in await self._holds.off_shelf(index) if not copy.missing}
+    async def _whole(self, index: bytes) -> Whole:
+        nights = {copy.header.id: ending.nights for copy, ending in self._holds.unshelved(index)}
+        copies = (copy for copy in await self._holds.off_shelf(index) if not copy.missing)
+        held = {(copy.header.id, copy.share): nights.get(copy.header.id, NO_NIGHTS) for copy in copies}
         kept = await KeptList.read(self._shares, index)
-        shelved = {(entry.kept.id, kept.stored.share) for entry in kept.whole()}
-        return set() if index in self._holds.unread else held | shelved
+        shelved = {(entry.kept.id, kept.stored.share): entry.kept.nights for entry in kept.whole()}
+        return {} if index in self._holds.unread else held | shelved

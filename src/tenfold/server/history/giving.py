@@ -1,30 +1,34 @@
-"""A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
+"""A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule for history,
+and `vouching.py` beside it the one for holds. A version that is both has to pass both.
+"""
 
 from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.inquiry import Inquiry
-from tenfold.peers.kept import Lists
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file import handing, keeping, recovery
+from tenfold.protocol.file import handing, keeping, recovery, vouching
 from tenfold.protocol.file.handing import Custody, Fate, Spread
+from tenfold.protocol.file.holding import NO_NIGHTS, Nights
+from tenfold.protocol.file.keeping import Ending, Kept
+from tenfold.protocol.file.quorums import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.history_messages import (
-    MAX_LISTED,
-    KeptCustody,
-    KeptLacking,
-    MendKept,
-)
+from tenfold.protocol.wire import features
+from tenfold.protocol.wire.history_messages import MAX_LISTED, KeptCustody, KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import Mend
 from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lists import KeptList
 from tenfold.server.history.mending import ANSWER_S
+from tenfold.server.history.timekeeping import sure_date_s
+from tenfold.server.history.vouched_lists import VouchedLists
 from tenfold.server.membership import Membership
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
@@ -77,17 +81,35 @@ class Giver:
         except _MovedError:
             return Holdup.COPYING
 
+    async def hand_over_days(self, index: bytes, share: int, view: View) -> Holdup | None:
+        """For the copies in a file's state. The slot's holder would free one that it takes to have come today."""
+        copies = (c for c in (await self._store.peek(index)).copies if c.share == share and not c.header.deleted)
+        own = {copy.header.id: vouching.since(copy.day) for copy in copies}
+        if not (own := {one: nights for one, nights in own.items() if self._falls_short(NO_NIGHTS, nights)}):
+            return None
+        verdicts, taken = await self._ask(view.servers[share], index, share, list(own)[:MAX_LISTED])
+        if isinstance(verdicts, Holdup):
+            return verdicts
+        owed = await self._owed_holds(index, view, own, taken)
+        return _HOLDUPS.get(verdicts.get(owed[0], Custody.LACKING), Holdup.CURRENT) if owed else None
+
     async def _hand_over(self, index: bytes, share: int, view: View, is_covered: IsCovered) -> Holdup | None:
         if not (own := await self._versions(index, share)):
             return None
         holder, erased_below = view.servers[share], 0
-        verdicts = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
-        fates = {} if isinstance(verdicts, Holdup) else await self._fates(index, view, verdicts)
-        if not isinstance(verdicts, Holdup) and (saved := await self._saved_and_kept(index, fates, verdicts)):
-            fates[saved.id] = Fate.FREED if await is_covered(saved) else Fate.OWED
-        if any(fates.get(version) is not Fate.FREED for version in own):
+        verdicts, taken = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
+        held = {one: kept.nights for one, kept in own.items() if self._falls_short(NO_NIGHTS, kept.nights)}
+        fates = dict[bytes, Fate]()
+        if not isinstance(verdicts, Holdup):
+            fates = await self._fates(index, view, {one: custody for one, custody in verdicts.items() if own[one].days})
+            if saved := await self._saved_and_kept(index, fates, verdicts):
+                fates[saved.id] = Fate.FREED if await is_covered(saved) else Fate.OWED
+            shelved = {one: nights for one, nights in taken.items() if verdicts[one] is Custody.WHOLE}
+            held = {one: held[one] for one in await self._owed_holds(index, view, held, shelved)}
+        fates |= {one: Fate.FREED for one, kept in own.items() if not kept.days} | dict.fromkeys(held, Fate.OWED)
+        if any(fates.get(version) is not Fate.FREED for version in own.keys() - held):
             erased_below = await self._erased_below(index, [holder] if verdicts is Holdup.COPYING else view.servers)
-        freed = {version for version in own if fates.get(version) is Fate.FREED or own[version] < erased_below}
+        freed = {one for one in own.keys() - held if fates.get(one) is Fate.FREED or own[one].sequence < erased_below}
         if freed and share in self.shares(index):
             await self._free(index, share, view, freed)
         left = await self._versions(index, share)
@@ -97,7 +119,28 @@ class Giver:
             return verdicts
         if verdicts.get(owed[0]) is Custody.EARLY and (self._membership.departing or self._has_other_slot(index)):
             await self._peers.ask(holder, Mend(index, share, awaited=False), LATE_S)  # A stand-in would put it off.
-        return _HOLDUPS[verdicts[owed[0]]] if owed[0] in verdicts else Holdup.COPYING
+        return _HOLDUPS.get(verdicts[owed[0]], Holdup.COPYING) if owed[0] in verdicts else Holdup.COPYING
+
+    def _falls_short(self, taken: Nights, wanted: Nights) -> bool:
+        """Until the feature is on, the slot's holder may know nothing of holds. A clock that jumps ahead ends none."""
+        has_holds = features.PROTOCOL_6 in self._membership.roster.features
+        dates_s = sure_date_s(self._shares), self._holds.now_s()
+        return has_holds and any(vouching.falls_short(taken, wanted, now_s) for now_s in dates_s)
+
+    async def _owed_holds(
+        self, index: bytes, view: View, own: Mapping[bytes, Nights], taken: Mapping[bytes, Nights]
+    ) -> list[bytes]:
+        """Rule 3 of `vouching.py`. Servers that have swapped slots go by rule 4 of `handing.py`, as for history."""
+        if not (short := [one for one in own if self._falls_short(taken.get(one, NO_NIGHTS), own[one])]):
+            return []
+        (lists, silent), found = await self._survey(index), []
+        for version in short:
+            owed, listers = vouching.owed(own[version], lists.listed(version), silent), lists.sources(version).by_server
+            whole = {key: o.share for key, o in listers.items() if o.is_whole and not self._falls_short(o.nights, owed)}
+            is_firm = handing.firm_shares(self._peers.key, view.servers, whole) >= WRITE_QUORUM
+            if self._falls_short(taken.get(version, NO_NIGHTS), owed) and not (is_firm and self._has_other_slot(index)):
+                found.append(version)
+        return found
 
     async def _saved_and_kept(
         self, index: bytes, fates: Mapping[bytes, Fate], verdicts: Mapping[bytes, Custody]
@@ -105,7 +148,9 @@ class Giver:
         """The newest saved version, if only a failed save has made it an earlier one here."""
         state = await self._store.peek(index)
         saved = next((header for header in state.headers() if header.version == state.floor()), None)
-        return saved if saved and verdicts.get(saved.id) is Custody.CURRENT and fates[saved.id] is Fate.OWED else None
+        return (
+            saved if saved and verdicts.get(saved.id) is Custody.CURRENT and fates.get(saved.id) is Fate.OWED else None
+        )
 
     async def erase(self, peer: Connection, request: MendKept) -> Done | KeptLacking:
         """Frees what a saved header on the sender has erased."""
@@ -116,9 +161,10 @@ class Giver:
             erased_below = await self._erased_below(index, [peer.admission.key])
             for share in shares:
                 own = await self._versions(index, share)
-                if erased := {version for version, sequence in own.items() if sequence < erased_below}:
+                erased = (kept for kept in own.values() if kept.sequence < erased_below)
+                if freed := {kept.id for kept in erased if not self._falls_short(NO_NIGHTS, kept.nights)}:
                     with suppress(_MovedError):
-                        await self._free(index, share, seat.view, erased)
+                        await self._free(index, share, seat.view, freed)
         is_owing = any(shares - {seat.share} for shares in (await self.files(seat.group)).values())
         return KeptLacking(0) if is_owing else Done()
 
@@ -129,33 +175,46 @@ class Giver:
     def _has_other_slot(self, index: bytes) -> bool:
         return self._peers.key in self._membership.seat(index).holders
 
-    async def _versions(self, index: bytes, share: int) -> dict[bytes, int]:
-        """By id, their sequence numbers."""
-        copies = await self._holds.off_shelf(index)
-        found = {copy.header.id: copy.header.sequence for copy in copies if copy.share == share}
+    async def _versions(self, index: bytes, share: int) -> dict[bytes, Kept]:
+        copies, now_s = await self._holds.off_shelf(index), self._holds.now_s()
+        endings = {copy.header.id: ending for copy, ending in self._holds.unshelved(index)}
+        headers = (copy.header for copy in copies if copy.share == share)
+        found = {header.id: Kept.of(header, *endings.get(header.id, Ending(now_s))) for header in headers}
         if (card := self._archive.card(index)) and card.share == share:
             kept = await KeptList.read(self._shares, index)
-            found |= {entry.kept.id: entry.kept.sequence for entry in kept.entries if kept.stored.share == share}
+            for version in (entry.kept for entry in kept.entries if kept.stored.share == share):
+                found[version.id] = replace(
+                    version, nights=version.nights.joined(found.get(version.id, version).nights)
+                )
         return found
 
-    async def _ask(self, holder: bytes, index: bytes, share: int, own: list[bytes]) -> dict[bytes, Custody] | Holdup:
+    async def _ask(
+        self, holder: bytes, index: bytes, share: int, own: list[bytes]
+    ) -> tuple[dict[bytes, Custody] | Holdup, dict[bytes, Nights]]:
+        """Its verdicts, and the midnights for which it has each version."""
         reply = await self._peers.ask(holder, MendKept(index, versions=tuple(own)), ANSWER_S)
         if isinstance(reply, KeptCustody) and reply.share == share:
-            return dict(zip(own, reply.verdicts, strict=False))
-        return Holdup.COPYING if isinstance(reply, KeptLacking | KeptCustody) else Holdup.SILENT
+            verdicts = dict(zip(own, reply.verdicts, strict=False))
+            return verdicts, dict(zip(verdicts, reply.nights, strict=False))
+        if isinstance(reply, Done):
+            return dict.fromkeys(own, Custody.LACKING), {}
+        return Holdup.COPYING if isinstance(reply, KeptLacking | KeptCustody) else Holdup.SILENT, {}
+
+    async def _survey(self, index: bytes) -> tuple[VouchedLists, int]:
+        """The lists of all who may have a file's versions, and how many of those are silent."""
+        roster, group, lists = (
+            self._membership.roster,
+            self._membership.seat(index).group,
+            VouchedLists(self._peers, index),
+        )
+        await lists.ask_all(key for key in roster.by_key if key not in roster.barred and roster.has_sat(key, group))
+        return lists, len(self._may_have_shares(index) - {*lists.clocks_s, self._peers.key})
 
     async def _fates(self, index: bytes, view: View, verdicts: dict[bytes, Custody]) -> dict[bytes, Fate]:
         current = {copy.header.id for copy in (await self._store.peek(index)).copies}
         has_other_slot, spreads = self._has_other_slot(index), dict[bytes, Spread]()
         if {Custody.LACKING, Custody.NO_ROOM, *[Custody.SWAPPING] * has_other_slot}.intersection(verdicts.values()):
-            roster, group, lists = (
-                self._membership.roster,
-                self._membership.seat(index).group,
-                Lists(self._peers, index),
-            )
-            others = [key for key in roster.by_key if key not in roster.barred and roster.has_sat(key, group)]
-            await lists.ask_all(others)
-            silent = len(self._may_have_shares(index) - {*lists.clocks_s, self._peers.key})
+            lists, silent = await self._survey(index)
             for version in verdicts:
                 listers = offer.by_server if (offer := lists.offers.get(version)) else {}
                 whole = {key: one.share for key, one in listers.items() if one.is_whole}

@@ -22,11 +22,13 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.gathering import FetchError
-from tenfold.protocol.file import keeping
+from tenfold.protocol.file import holding, keeping
 from tenfold.protocol.file.danger import ROUTINE, SAVABLE
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.quorums import WRITE_QUORUM
+from tenfold.protocol.file.summary import Summary, has_votes, is_wanting
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire import features
 from tenfold.protocol.wire.history_messages import (
     BINS,
     DIGEST_BYTES,
@@ -39,7 +41,9 @@ from tenfold.protocol.wire.history_messages import (
 )
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.compare import table
 from tenfold.server.history.custody import Custodian
+from tenfold.server.history.dating import Dating
 from tenfold.server.history.holds import SETTLE_S
 from tenfold.server.history.keeper import REVIEW_S, Keeper
 from tenfold.server.history.lists import KeptList, UnreadError
@@ -50,6 +54,7 @@ from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import WORKERS
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
+from tenfold.store.arm import urgency
 from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 COMPARE_S = 5.0, 3600.0
@@ -64,6 +69,7 @@ _REPORT_S = 5.0
 _FILE_COST = 12
 _MAX_RUNNING = 4 * WORKERS
 _THIN_TRIES = 2
+_EARLY_TRIES = 4
 _HOLDUPS = {Result.EARLY: Holdup.CURRENT, Result.SWAPPING: Holdup.SWAPPING, Result.UNHEARD: Holdup.SILENT}
 
 
@@ -73,6 +79,8 @@ class CurrentShares(Protocol):
     def is_put_off(self, seat: Seat) -> bool: ...
 
     def is_coming(self, index: bytes) -> bool: ...
+
+    def is_fetching(self, index: bytes) -> bool: ...
 
 
 @dataclass(slots=True)
@@ -107,7 +115,10 @@ class Mender:
         self._holds, self._settler = keeper.holds, keeper.settler
         self._peers, self._store, self._archive = shares.peers, shares.store, shares.store.archive
         self._now = shares.peers.host.now
-        self._rebuilder = Rebuilder(shares, membership, keeper, space)
+        self._dating = Dating(
+            shares, keeper.holds, lambda index: self.want(index, is_backlog=urgency.get() is Urgency.REPAIR)
+        )
+        self._rebuilder = Rebuilder(shares, membership, keeper, space, self._dating)
         self._wanted: dict[bytes, _Want] = {}
         self._due = asyncio.Queue[bytes]()
         self._compared: dict[Group, tuple[float, float]] = {}
@@ -136,6 +147,11 @@ class Mender:
             want.due_at = min(want.due_at, self._now() + COMPARE_S[0] * (not want.is_backlog))
         return True
 
+    def note_late(self, index: bytes) -> None:
+        """A copy has come that other holders may have had since an earlier day."""
+        if features.PROTOCOL_6 in self._membership.roster.features:
+            self._dating.note_late(index)
+
     def suspect(self, index: bytes) -> None:
         """A read has met damage, which the list may not show yet."""
         if self.want(index):
@@ -158,6 +174,7 @@ class Mender:
         if (
             not self._surveyed.issuperset(seats.items())
             or self._unwritten
+            or self._dating.unsearched_after is not None
             or any(want.is_backlog for _, want in self._unsynced)
         ):
             return True
@@ -178,7 +195,8 @@ class Mender:
         for index, want in self._wanted.items():
             is_lacking = want.shortfall.versions or (want.is_backlog and want.result is not Result.FAILED)
             if want.result and want.futile >= FUTILE_TRIES and is_lacking:
-                found.setdefault(index, _HOLDUPS.get(want.result, Holdup.FEW_SHARES))
+                other = Holdup.NO_ROOM if Custody.NO_ROOM in want.shortfall.declined.values() else Holdup.FEW_SHARES
+                found.setdefault(index, _HOLDUPS.get(want.result, other))
         return dict.fromkeys(self._unwritten, Holdup.NO_ROOM) | found
 
     def _can_catch_up(self, seat: Seat) -> bool:
@@ -205,6 +223,9 @@ class Mender:
         while True:
             self._wake.clear()
             self._compare_due()
+            self._dating.unmark_if_done()
+            if self._dating.unsearched_after is not None and len(self._wanted) < MAX_WANTED // 2:
+                self._running.start(self._dating, self._dating.search())
             now = self._now()
             for index, want in self._wanted.items():
                 if want.due_at <= now and index not in self._mended:
@@ -255,7 +276,7 @@ class Mender:
 
     async def _survey(self, seat: Seat, is_first: bool) -> None:
         place, heard = (seat.group, seat.slot), {self._peers.key}
-        own = await self._holds.digests(seat.group)
+        own = await self._digests(seat.group)
         request = CompareKept(seat.group, _bins(own))
         if is_first:
             self._want_undermined(own)
@@ -268,6 +289,18 @@ class Mender:
 
         await together(map(ask, self._membership.present(seat.holders).values()), TOTAL_SHARES)
         self._wake.set()
+
+    async def _digests(self, group: Group) -> dict[bytes, int]:
+        """With the older copies beneath an unconfirmed or lost version, which no other repair would bring."""
+        found, today = await self._holds.digests(group), (self._holds.now_s() + holding.SLACK_S) // holding.DAY_S
+        async for index, packed in table.scan(self._store, group):
+            summary = Summary.unpack(packed)
+            if summary.sequence != summary.floor or is_wanting(packed) or has_votes(packed):
+                state = await self._store.peek(index)
+                for copy in state.copies:
+                    if copy.day < today and copy.header.version < max(state.floor(), state.high):
+                        found[index] = found.get(index, 0) ^ int.from_bytes(copy.header.id[-DIGEST_BYTES:])
+        return found
 
     def _want_undermined(self, files: Iterable[bytes]) -> None:
         """A digest does not show that a pack is gone, or the copy on which a file's versions lie."""
@@ -292,7 +325,7 @@ class Mender:
     async def compare(self, peer: Connection, request: CompareKept) -> KeptDigests:
         if peer.admission.role != Role.SERVER:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
-        own = await self._holds.digests(request.group)
+        own = await self._digests(request.group)
         pairs = enumerate(zip(_bins(own), request.bins, strict=True))
         differing = {at // DIGEST_BYTES for at, (one, other) in pairs if one != other}
         files = (file for file in own.items() if file[0][-1] in differing and file[0] > request.after)
@@ -389,6 +422,8 @@ class Mender:
     async def _try(self, index: bytes, want: _Want) -> Result:
         while True:
             verify, want.verify, want.again = want.verify, False, False
+            has_waited = want.shortfall.is_stalled or want.futile >= _EARLY_TRIES
+            want.shortfall.is_stalled = has_waited and not self.current.is_fetching(index)
             try:
                 if verify:
                     want.shortfall.until, want.verified_at = 0, self._now()
@@ -410,6 +445,8 @@ class Mender:
         is_given_up = is_absent and (want.is_hopeless or self.current.is_put_off(seat))
         if result is Result.DONE or seat.share is None or is_given_up:
             del self._wanted[index]
+            if result is not Result.DONE or not want.again:
+                self._dating.late.discard(index)
             if result is not Result.DONE:
                 self._holds.unread.discard(index)
         elif not want.again or want.due_at == math.inf:

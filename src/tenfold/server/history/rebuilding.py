@@ -2,7 +2,8 @@
 
 A holder asks for all lists and adopts what four have, or three if a saved header names it, unless that would give
 way at once. If it is full, lower versions of its own then give way, so it ends with the list that it would have had if
-it had missed nothing.
+it had missed nothing. A held version never gives way, and needs no current one to lie on, since a thief can see to it
+that none can be had. `protocol/file/vouching.py` has the rules for those.
 
 It rebuilds only the chunks in which each version differs from the next. Those are found from hashes alone, so many
 versions are fetched at once, each against a next that may itself still be on its way. They are put on the shelf in
@@ -26,18 +27,20 @@ from tenfold.format.tree import EMPTY, Node
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import MiscodedError, decoded
 from tenfold.peers.gathering import FetchError, RottenError
-from tenfold.peers.kept import KeptFetcher, Lists, Offer
-from tenfold.protocol.file import danger, keeping
+from tenfold.peers.kept import KeptFetcher, Offer
+from tenfold.protocol.file import accept, danger, keeping
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.handing import Custody
-from tenfold.protocol.file.keeping import Kept
+from tenfold.protocol.file.keeping import Ending, Kept
 from tenfold.protocol.file.quorums import LIARS
-from tenfold.protocol.file.state import Copy
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.server.history.dating import Dating
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lending import borrowed
 from tenfold.server.history.lists import Entry, KeptList, UnreadError, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import Source, Tip, Undo, difference, stacked
+from tenfold.server.history.vouched_lists import VouchedLists
 from tenfold.server.limits.budget import Chore
 from tenfold.server.membership import Membership
 from tenfold.server.repair.supply import time_soon
@@ -74,6 +77,8 @@ class Shortfall:
     """The highest number that was lacking at first. Were later ones waited for, a busy file would never be done."""
     is_demanded: bool = False
     """A member has asked for this very repair."""
+    is_stalled: bool = False
+    """The repair of the current version has been waited for in vain."""
     declined: dict[bytes, Custody] = field(default_factory=dict)
     """The versions that its last try chose to do without."""
 
@@ -88,19 +93,33 @@ def _sequence(version: Kept) -> int:
     return version.sequence
 
 
-def _offered(header: Header, lists: Lists) -> Kept:
-    offer = lists.offers[header.id]
+def _size(offer: Offer) -> int:
+    return sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1 :][0]
+
+
+def _offered(header: Header, lists: VouchedLists) -> Kept:
+    offer, nights = lists.offers.get(header.id), lists.to_adopt(header.id)
+    if not offer or (nights.last and not offer.is_vouched):
+        return Kept.of(header, *Ending(lists.asked_s, is_seen=False, nights=nights, is_named=False))
     listed = offer.by_server.values()
     least_s = keeping.adopted_age_s([max(0, one.age_s - one.earlier_s) for one in listed], has_all=lists.has_all)
     seen_s = keeping.seen_date_s([offer.asked_s - one.age_s for one in listed if one.is_seen])
     likely_s = keeping.adopted_age_s(offer.ages_s, has_all=True) if seen_s is None else offer.asked_s - seen_s
     earlier_s = max(0, min(likely_s, offer.asked_s) - least_s)
-    return Kept.of(header, offer.asked_s - least_s, earlier_s, seen_s is not None)
+    return Kept.of(header, offer.asked_s - least_s, earlier_s, seen_s is not None, nights=nights)
+
+
+def _may_come(state: FileState, header: Header, share: int) -> bool:
+    """Whether the repair of current versions could still bring or complete it."""
+    if state.copy(header.id, share):
+        return header.version >= state.floor()
+    is_ruled_out = state.final_deletion() or accept.has_lost(state, header)
+    return header.version >= max(state.floor(), state.high) and not is_ruled_out
 
 
 class Rebuilder:
-    def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
-        self._shares, self._membership, self._space = shares, membership, space
+    def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space, dating: Dating) -> None:
+        self._shares, self._membership, self._space, self._dating = shares, membership, space, dating
         self._holds, self._intake, self._settler = keeper.holds, keeper.intake, keeper.settler
         self._peers, self._store, self._budget = shares.peers, shares.store, membership.budget
         self._turns = asyncio.Semaphore(_MAX_FETCHING)
@@ -108,24 +127,41 @@ class Rebuilder:
     async def rebuild(self, index: bytes, shortfall: Shortfall, givers: Collection[bytes]) -> Result:
         seat = self._membership.seat(index)
         share, state = seat.share, await self._store.load(index)
-        if share is None or all(copy.share != share or copy.missing for copy in state.copies):
+        is_ready = shortfall.is_stalled or any(copy.share == share and not copy.missing for copy in state.copies)
+        if share is None or not (is_ready or index in self._dating.late):
             return Result.EARLY
-        lists = Lists(self._peers, index)
+        lists = VouchedLists(self._peers, index, state.floor().id)
+        others = *seat.holders, *self._membership.former(index)
         await lists.ask_all(givers)
-        await lists.gather(state.copies[-1].header, (*seat.holders, *self._membership.former(index)))
+        await (lists.gather(state.head, others) if state.head else lists.ask_all(others))
+        await lists.gather_holds(others)
+        is_dated = await self._dating.date(lists)
+        if is_dated and lists.has_quorum and self._store.head(index).high == state.high:
+            self._dating.late.discard(index)
+        if not is_ready:
+            return Result.EARLY
+        result = await self._rebuild(lists, share, shortfall)
+        if result in (Result.DONE, Result.THIN) and not is_dated:
+            result = Result.FAILED
+        return result if lists.has_quorum else Result.UNHEARD
+
+    async def _rebuild(self, lists: VouchedLists, share: int, shortfall: Shortfall) -> Result:
+        index = lists.index
         shortfall.declined.clear()
         if index in self._holds.unread:
             await self._read_again(lists)
         needless = await self._intake.decide(lists)
+        await self._dating.widen(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
             result = await self._take(lists, [], share, shortfall)
         # Putting held versions away can show that more are lost.
-        while result is Result.DONE and (offers := await self._lacking(lists, own, share, tried)):
+        while (result is Result.DONE or not tried) and (offers := await self._lacking(lists, own, share, tried)):
             tried.update(offer.id for offer in offers)
             headers = await self._staying(lists, await lists.headers(offers), shortfall)
-            result = await self._take_all(lists, headers, share, shortfall)
+            found = await self._take_all(lists, headers, share, shortfall)
+            result = result if found is Result.DONE else found
         if result is Result.DONE:
             self._holds.free(needless)
         if result in (Result.DONE, Result.FAILED) and (headers := await self._thin(lists, share, tried)):
@@ -135,9 +171,9 @@ class Rebuilder:
             result = Result.THIN if result is Result.DONE and found is not Result.DONE else result
         if lists.arrivals_s:
             self._adopt_arrivals(lists, await KeptList.read(self._shares, index))
-        return result if lists.has_quorum else Result.UNHEARD
+        return result
 
-    def _adopt_arrivals(self, lists: Lists, own: KeptList) -> None:
+    def _adopt_arrivals(self, lists: VouchedLists, own: KeptList) -> None:
         """Holders that list no version have yet to be refilled, and so contradict nothing."""
         listers = len({key for offer in lists.offers.values() for key in offer.by_server})
         times_us = self._holds.signed_times_us(lists.index).union(entry.kept.time_us for entry in own.entries)
@@ -147,12 +183,14 @@ class Rebuilder:
                 self._holds.arrivals.setdefault(lists.index, {}).setdefault(time_us, max(0, at_s))
                 self._holds.queue(lists.index, hurried=True)
 
-    async def _read_again(self, lists: Lists) -> None:
+    async def _read_again(self, lists: VouchedLists) -> None:
         """Raises UnreadError unless the disk now reads, or four others have each version. Those are then fetched.
 
         This server has ceased to list any as whole before it asked, so holders never count on each other for this.
         """
-        index, offers = lists.index, lists.offers.values()
+        index = lists.index
+        current = {header.id for header in (await self._store.load(index)).headers()}
+        offers = [lists.sources(one) for one in lists.offers | lists.holds if one in lists.offers or one not in current]
         whole = {offer.id for offer in offers if sum(one.is_whole for one in offer.by_server.values()) > LIARS}
         own = {copy.header.id for copy, _ in self._holds.unshelved(index)}
         try:
@@ -168,7 +206,7 @@ class Rebuilder:
             raise UnreadError
         self._holds.unread.discard(index)
 
-    async def _thin(self, lists: Lists, share: int, tried: set[bytes]) -> list[Header]:
+    async def _thin(self, lists: VouchedLists, share: int, tried: set[bytes]) -> list[Header]:
         """The versions that are lacking here and that too few list to vouch for them, if saved headers name them."""
         thin = {offer.id for offer in lists.offers.values() if not offer.is_vouched} - tried
         thin -= {copy.header.id for copy, _ in self._holds.unshelved(lists.index) if copy.share == share}
@@ -184,10 +222,11 @@ class Rebuilder:
             if header.id in thin and len(lists.offers[header.id].by_server) >= NEEDED_SHARES * bool(header.chunks)
         ]
 
-    async def _staying(self, lists: Lists, headers: list[Header], shortfall: Shortfall) -> list[Header]:
+    async def _staying(self, lists: VouchedLists, headers: list[Header], shortfall: Shortfall) -> list[Header]:
         """Without those that are too many. Their holders are about to drop them, or have missed a higher one."""
         state = await self._store.load(lists.index)
         held, own = self._holds.held(lists.index), await KeptList.read(self._shares, lists.index)
+        headers = [header for header in headers if header.id in lists.offers or not header.deleted]
         if not ((newest := state.newest()) and newest.history):
             return headers
         known = {header.id: _offered(header, lists) for header in headers}
@@ -195,10 +234,11 @@ class Rebuilder:
         known |= {entry.kept.id: entry.kept for entry in own.entries}
         versions = sorted((one for one in known.values() if one.sequence < newest.sequence), key=_sequence)
         surplus = set(keeping.surplus(versions, newest.history.time_us, own.now_s))
+        surplus = {version for version in surplus if not lists.to_adopt(version).last}
         shortfall.declined |= dict.fromkeys(surplus, Custody.GAVE_WAY)
         return [header for header in headers if header.id not in surplus]
 
-    async def _take_all(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
+    async def _take_all(self, lists: VouchedLists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
         shortfall.versions = len(headers)
         if headers and lists.has_quorum:
             shortfall.until = shortfall.until or headers[-1].sequence
@@ -209,20 +249,23 @@ class Rebuilder:
                 result = found
         return result
 
-    async def _lacking(self, lists: Lists, own: KeptList, share: int, tried: set[bytes]) -> list[Offer]:
+    async def _lacking(self, lists: VouchedLists, own: KeptList, share: int, tried: set[bytes]) -> list[Offer]:
         """A version that has only rotted here needs nobody to vouch for it."""
         held = [copy for copy, ending in self._holds.held(lists.index) if ending]
         if own.card != self._store.archive.card(lists.index):
             own = await KeptList.read(self._shares, lists.index)
-        await self._store.load(lists.index)  # For its anchor.
+        state = await self._store.load(lists.index)  # That also loads its anchor.
         if not own.anchor() and own.stored.anchor:
             own.lose(own.stored.anchor)
         is_whole = {entry.kept.id: entry.is_whole for entry in own.entries if own.stored.share == share}
         is_whole = {copy.header.id: not copy.missing for copy in held if copy.share == share} | is_whole
         offers = (offer for offer in lists.offers.values() if not (is_whole.get(offer.id) or offer.id in tried))
-        return [one for one in offers if one.is_vouched or (one.id in is_whole and len(one.by_server) >= NEEDED_SHARES)]
+        wanted = [o.id for o in offers if o.is_vouched or (o.id in is_whole and len(o.by_server) >= NEEDED_SHARES)]
+        is_whole |= {copy.header.id: True for copy in state.copies if copy.share == share and not copy.missing}
+        wanted += (one for one in lists.holds if lists.to_adopt(one).last and not (is_whole.get(one) or one in tried))
+        return [lists.sources(version) for version in dict.fromkeys(wanted)]
 
-    async def _take(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
+    async def _take(self, lists: VouchedLists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
         """One batch, newest first."""
         async with KeptList.changing(self._shares, lists.index) as kept:
             state = await self._store.load(lists.index)
@@ -232,11 +275,25 @@ class Rebuilder:
             if kept.stored.share != share:
                 return Result.SWAPPING
             if not current or current.missing:
-                return Result.EARLY
+                if not (shortfall.is_stalled and headers):
+                    return Result.EARLY
+                current = None
             result, adoptees, rotten = Result.DONE, list[_Adoptee](), list[tuple[Entry, Source]]()
             for header in headers:
-                offer = lists.offers[header.id]
-                if header.sequence >= current.header.sequence:
+                offer = lists.sources(header.id)
+                if lists.to_adopt(header.id).last and not header.deleted:
+                    source, copy = self._source(header, offer, share, shortfall), state.copy(header.id, share)
+                    if entry := kept.find(header.id):
+                        rotten.append((entry, source))
+                    elif copy and not copy.missing:
+                        continue
+                    elif _may_come(state, header, share) and not shortfall.is_stalled:
+                        result = Result.EARLY
+                    else:
+                        adoptees.append(_Adoptee(source, _offered(header, lists), _size(offer)))
+                elif not current:
+                    result = Result.EARLY
+                elif header.sequence >= current.header.sequence:
                     is_held = state.copy(header.id, share) and header.version >= state.floor()
                     if header.sequence <= shortfall.until and not is_held:
                         result = Result.EARLY
@@ -246,7 +303,7 @@ class Rebuilder:
                     source = self._source(header, offer, share, shortfall)
                     adoptees += self._admitted(kept, source, lists, adoptees, shortfall)
             with self._holds.holding(current):
-                kept.stored.anchor = current.header.id
+                kept.stored.anchor = current.header.id if current else kept.stored.anchor
                 filled = await together((self._fill(kept, *one, shortfall) for one in rotten), VERSIONS_AT_ONCE)
                 failed = filled.count(False) + await self._adopt(kept, adoptees, current, shortfall)
                 await kept.tidy(keeping.erased_below(state))
@@ -257,7 +314,7 @@ class Rebuilder:
         return Result.FAILED if failed else result
 
     def _admitted(
-        self, kept: KeptList, source: Source, lists: Lists, others: list[_Adoptee], shortfall: Shortfall
+        self, kept: KeptList, source: Source, lists: VouchedLists, others: list[_Adoptee], shortfall: Shortfall
     ) -> list[_Adoptee]:
         """The version, if it is to be adopted besides those others."""
         header, now_s = source.side.header, kept.now_s
@@ -269,7 +326,7 @@ class Rebuilder:
         ended_s = version.ended_s - version.earlier_s if version.is_seen else max(next_us, version.time_us) // 10**6
         if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - ended_s, version.days):
             return []
-        size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1 :][0]
+        size = _size(offer)
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
         rank = keeping.spared(versions, kept.newest, now_s).get(at, keeping.rank(version, next_us))
         objection = self._space.objection(header, added, rank)
@@ -278,27 +335,31 @@ class Rebuilder:
         shortfall.declined[header.id] = objection
         return []
 
-    async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
+    async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy | None, shortfall: Shortfall) -> int:
         """Returns how many could not be had."""
         coming = {one.kept.id: one for one in adoptees}
 
         def base_of(version: Kept) -> bytes:
-            known = [*(entry.kept for entry in kept.entries), *(one.kept for one in coming.values())]
-            later = [(one.sequence, one.id) for one in known if one.sequence > version.sequence]
-            return min(later)[1] if later else current.header.id
+            """A held version lies only on whole ones, since a thief's may never be completed."""
+            entries = kept.whole() if version.nights.last else kept.entries
+            known = [*(entry.kept for entry in entries), *(one.kept for one in coming.values())]
+            if later := [(one.sequence, one.id) for one in known if one.sequence > version.sequence]:
+                return min(later)[1]
+            return current.header.id if current and current.header.sequence > version.sequence else b""
 
         async def fetch(one: _Adoptee, base_id: bytes) -> tuple[bytes, Undo] | Exception:
             try:
                 async with self._turns:
+                    base = self._shares.side(current) if current and base_id else None
                     if entry := kept.find(base_id):
                         base = (await kept.view(entry)).side
-                    else:
-                        base = coming[base_id].source.side if base_id in coming else self._shares.side(current)
+                    elif base_id in coming:
+                        base = coming[base_id].source.side
                     undo = await self._fetch(kept, one.source, base, first_chunks(MAX_CHUNKS))
             except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
                 return error
             shortfall.versions -= not undo.lost()
-            return base_id if base.header.chunks else b"", undo
+            return base_id if base and base.header.chunks else b"", undo
 
         bases, failed = [base_of(one.kept) for one in adoptees], 0
         fetched = await together(map(fetch, adoptees, bases), VERSIONS_AT_ONCE)
@@ -310,6 +371,7 @@ class Rebuilder:
             if isinstance(outcome, Exception):
                 failed += isinstance(outcome, FetchError | Refusal)
                 if isinstance(outcome, NoRoomError):
+                    failed += bool(one.kept.nights.last)
                     shortfall.declined[one.kept.id] = Custody.NO_ROOM
             else:
                 await kept.add(one.source.side.header, one.kept.ending, *outcome)
@@ -366,7 +428,7 @@ class Rebuilder:
                     shares = await fetcher.records(first, count)
             except TimeoutError:
                 raise FetchError("other repairs have gone first for too long") from None
-            return chunks.records(chunks.encode(decoded(shares, closed=True)), share)
+            return chunks.records(chunks.encode(decoded(shares, closed=bool(header.history))), share)
 
         return Source(Side(header, hashes), records, _BLOBS_AT_ONCE)
 

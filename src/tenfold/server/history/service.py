@@ -32,6 +32,7 @@ class History:
         self.giver = Giver(shares, membership, self.keeper, self.mender.want)
         self._erasures = Erasures(shares.peers, membership)
         self.keeper.intake.on_erasure, self.reads.on_damage = self._erasures.note, self.mender.suspect
+        self.keeper.intake.on_late = self.mender.note_late
         self._archive = shares.store.archive
         self._tasks: list[asyncio.Task[None]] = []
         shares.store.ask_for_room = self.keeper.ask_for_room

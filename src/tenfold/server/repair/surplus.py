@@ -11,6 +11,7 @@ that one, and so on. All these holders then have their own shares and no share t
 copy here adds nothing to the number of different servers that hold different shares.
 
 A share's earlier versions go first, since they lie on it. They are owed whether or not the file has been deleted.
+A copy from before today goes only once the slot's holder would hold it for the same midnights.
 
 A server that departs may be switched off only when it has no mark left, or none but for copies that nobody can need.
 """
@@ -275,10 +276,15 @@ class Surplus:
         if not sequence and is_deleted(Summary.unpack(summary)):  # A stand-in puts off even a deletion.
             await self._peers.ask(view.servers[share], Mend(index, share, awaited=False), LATE_S)
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
+            if is_deleted(Summary.unpack(summary)):  # A thief's deletion can be final under a lower number.
+                await (inquiry := Inquiry(self._peers, index)).take([view.servers[share]])
+                await self._shares.learn(index, inquiry.taught)
             return []
-        inquiry, covered, is_bare = Inquiry(self._peers, index), [], share not in self._giver.shares(index)
+        inquiry, covered, is_bare = Inquiry(self._peers, index), list[Copy](), share not in self._giver.shares(index)
         for copy in own:
             if await self._is_covered(inquiry, view, copy, inquiry.is_acknowledged):
+                if not covered and await self._giver.hand_over_days(index, share, view):
+                    break
                 covered.append(copy)
                 if is_bare:
                     await self._drop(mark, view, copy, inquiry)
@@ -300,7 +306,7 @@ class Surplus:
             return (
                 Holdup.UNCONFIRMED if has_passed or recovery.twinned(inquiry.heard, state.headers()) else Holdup.CURRENT
             )
-        return None
+        return None if covered else await self._giver.hand_over_days(index, share, view)
 
     async def _is_bygone(self, inquiry: Inquiry, view: View, copy: Copy) -> bool:
         """As `_is_covered`, where a later version that seven witnesses show to stay counts, at any link."""

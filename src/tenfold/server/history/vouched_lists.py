@@ -1,0 +1,57 @@
+"""What other servers hold of one file, and for which midnights. `protocol/file/vouching.py` has the rules."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from tenfold.peers.kept import Lists, Offer
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file import vouching
+from tenfold.protocol.file.holding import NO_NIGHTS, Nights
+from tenfold.protocol.wire.history_messages import KeptVersions, Listed
+from tenfold.protocol.wire.message import Message
+
+
+class VouchedLists(Lists):
+    """Its `offers` are only of history, which the writer has named and not erased."""
+
+    def __init__(self, peers: Peers, index: bytes, saved: bytes = b"") -> None:
+        """`saved` is the id of the newest version that this server knows to be saved."""
+        super().__init__(peers, index, with_held=True)
+        self._saved = saved
+        self.holds: dict[bytes, Offer] = {}
+        """The versions that some server holds, or has yet to replace."""
+
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        if isinstance(reply, KeptVersions):
+            unreplaced = (Listed(c.sequence, c.id, c.share, 0, 0, nights=vouching.since(c.day)) for c in reply.current)
+            for listed in *unreplaced, *(one for one in reply.versions if one.nights.last):
+                by_server = self.holds.setdefault(listed.id, Offer(listed.id, {}, self.asked_s)).by_server
+                before = by_server[key].nights if key in by_server else NO_NIGHTS
+                by_server[key] = replace(listed, nights=listed.nights.joined(before))
+            reply = replace(reply, versions=[one for one in reply.versions if not one.is_only_held])
+        return super().agrees(key, reply)
+
+    def listed(self, version: bytes) -> list[Nights]:
+        return [one.nights for one in self.holds[version].by_server.values()] if version in self.holds else []
+
+    def vouched(self, version: bytes) -> Nights:
+        return vouching.vouched(self.listed(version))
+
+    def possible(self, version: bytes) -> Nights:
+        """What four might list, if the silent holders answered too."""
+        silent = set(self.holders.servers) - {*self.clocks_s, self.peers.key}
+        return vouching.vouched(self.listed(version), len(silent))
+
+    def to_adopt(self, version: bytes) -> Nights:
+        return vouching.to_adopt(self.vouched(version), self.asked_s, is_saved=version == self._saved)
+
+    def sources(self, version: bytes) -> Offer:
+        """With every server that has the version, for whatever reason."""
+        offers = (found[version] for found in (self.holds, self.offers) if version in found)
+        return Offer(version, {key: one for offer in offers for key, one in offer.by_server.items()}, self.asked_s)
+
+    async def gather_holds(self, also: Iterable[bytes]) -> None:
+        """Waits for the last holders too, if their answers could add a midnight."""
+        if any(vouching.falls_short(self.vouched(one), self.possible(one), self.asked_s) for one in self.holds):
+            await self.ask_all((*self.holders.servers, *also))
