@@ -21,4 +21,8 @@ No model covers a finding through later moves. The second test replaces all ten 
 **Tests:** the two `test_an_unconfirmed_save_…` in `tests/versions/test_handing_over.py`, and the one between them.
 
 Before 0.7.0 that check passed twice more. The outside record with churn and seed 13 passed twice, and failed once between those: a follower had stopped short.
-All five streams of that device fell silent together, during the run's last fault. The checker neither records nor replaces a device that it kills then, which is the likely cause. It was not proved.
+All five streams of that device fell silent together, during the run's last fault. The checker neither records nor replaces a device that it kills then, which is the likely cause.
+
+For 0.8.0 we read the checker again. It records and replaces a killed device at its next turn, but only until the run is told to stop, and it stops without another turn. So a follower that is killed in the last turn stays dead,
+with just those symptoms. That run's record is gone, so this is a sufficient cause and no proof. In the product we found no wait that one device's five streams share and that has no end.
+`test_one_devices_followers_all_reach_the_last_save_after_random_faults` takes five through kills, pauses and cuts of servers and of their device. It passed with 25 seeds.
