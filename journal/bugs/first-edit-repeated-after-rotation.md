@@ -26,7 +26,16 @@ An independent tester found three gaps in this fix. A row lost its notes on its 
 A first attempt that meets the fence is refused unless its path still leads to it. An edit numbered 1 by name now reads every directory on its path, and saves none but its own.
 It also fences its namesake in each rotated directory: an independent tester measured 0.8 s with 20 of those on loopback, and 3.3 s with 60. The signatures in their headers count too.
 
-**Left.** A directory that is moved into another leaves no trace. That is an expected failure. It would take a signature in every directory on the path, so every such edit would save the root,
-and moving a directory would have to collect those of its whole tree. Moves by 0.6.0 leave no trace either, nor do moves to another directory if the first attempt came by cap.
+**A directory that is moved into another** left no trace in 0.7.0. That was thought to need the signatures of its whole tree. It does not: the edit knows its path, so it signs the row of every directory on it, each with the rest of the path.
+A move already leaves a row's signatures behind. An edit numbered 1 by path now saves each directory above its file once, and is refused if one has moved since the file was opened.
+
+| Option | Outcome |
+|---|---|
+| Refuse number 1 by path, and demand a cap | Not built. It would delete the signatures and former names, but the manual's own example would fail. Scripts would look the cap up just before each call, and so lose the protection against plain rotation too |
+| The root binds each path and program to a file | Not built. In a header that list must forget, which is worse than former names for a plain rename. As rows it would grow for ever |
+| Sign every row on the path | Chosen. It adds no format, and scripts need not change |
+
+**Left.** A first attempt that came by cap has no path to sign, so its repeat by path is applied again if the file has since left the directory. That is an expected failure; a repeat of the same call is safe.
+A row keeps its last 64 signatures, and a directory the last 256 that have left it.
 
 **Tests.** `tests/simulation/test_counts_and_renames.py`, under "Rotation by several processes".

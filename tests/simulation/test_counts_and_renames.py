@@ -458,9 +458,6 @@ async def renew_directories(ledger, *moves):
     await ledger.editor.run((ledger.folder / "shop/logs/ledger").create(b""))
 
 
-ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the directory has left no trace")
-
-
 @pytest.mark.parametrize(
     "moves",
     [
@@ -468,7 +465,10 @@ ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=
         ["shop/logs shop/old", "shop/old shop/older"],
         ["shop/logs/ledger shop/logs/old", "shop/logs shop/old", "shop old"],
         ["shop/logs/ledger ledger.1", "shop old"],
-        pytest.param(["shop/logs old"], marks=ELSEWHERE),
+        ["shop/logs old"],
+        ["shop/logs shop/old", "shop/old old"],
+        ["shop/logs old", "shop older"],
+        ["shop/logs/ledger shop/ledger", "shop/logs old"],
     ],
 )
 @simulated(converges=False)
@@ -480,6 +480,53 @@ async def test_nor_is_it_after_any_directory_on_its_path_was_moved_aside(world, 
         await ledger.pay("till:1")
     assert [await ledger.pay("shop:1") for _ in range(2)] == [False, True]
     assert await ledger.text("ledger") == b"s"
+
+
+@simulated(converges=False)
+async def test_a_makers_first_edit_is_not_applied_again_by_path_after_its_directory_has_moved(world):
+    ledger = await in_directories(world)
+    await ledger.pay("till:1", await ledger.till.run(ledger.path.create(b"", replace=True)))
+    await renew_directories(ledger, "shop/logs old")
+    with pytest.raises(ConflictError, match="number its edits under another name"):
+        await ledger.pay("till:1")
+
+
+@simulated(converges=False)
+async def test_a_first_edit_follows_its_directorys_rename_but_not_its_move(world):
+    ledger = await in_directories(world)
+    file = await ledger.open()
+    await renew_directories(ledger, "shop/logs shop/old")
+    assert not await ledger.pay("till:1", file)
+    await ledger.editor.run((ledger.folder / "shop/old").rename(ledger.folder / "old"))
+    with pytest.raises(ConflictError, match="open it again"):
+        await ledger.pay("shop:1", file)
+    assert not await ledger.pay("shop:1")
+    assert await ledger.till.run(file.read()) == b"t"
+
+
+@simulated(converges=False)
+async def test_a_repeat_is_refused_while_a_first_attempt_is_on_its_way_to_a_moved_directory(world):
+    ledger = await in_directories(world)
+    file = await ledger.open()
+    slow = world.hold(Write, sources=[ledger.till], where=lambda one: Header.parse(one.header).index == file.cap.index)
+    paying = asyncio.ensure_future(ledger.pay("till:1", file))
+    await world.until(lambda: slow.caught)
+    await renew_directories(ledger, "shop/logs old")
+    repeat = await ledger.editor.run((ledger.folder / "shop/logs/ledger").open())
+    with pytest.raises(ConflictError, match="number its edits under another name"):
+        await ledger.editor.run(repeat.append(b"t", once="till:1"))
+    slow.release()
+    assert not await paying
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an edit by cap has no path to sign")
+@simulated(converges=False)
+async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_file_has_left_the_directory(world):
+    ledger = await Ledger().make(world)
+    await ledger.pay("till:1", ledger.till.grid.file(ledger.cap))
+    await move_away(ledger, "old/ledger")
+    with pytest.raises(ConflictError):
+        await ledger.pay("till:1")
 
 
 @simulated(converges=False)

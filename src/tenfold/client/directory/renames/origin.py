@@ -4,14 +4,14 @@ Number 1 may be the repeat of an edit that reached the name's former file, as af
 it from a new file's first edit. So what is renamed remembers its names, and the edit is refused while a file that had
 its path has counted its program. Such files are fenced too, in case the first attempt is still on its way.
 
-A file in another directory is out of sight. So the edit first signs its row, and a move copies those signatures into
-the header of the directory that it leaves. An edit that finds its own there is refused.
+What has gone to another directory is out of sight. So the edit first signs every row on its path, and a move copies a
+row's signatures into the header of the directory that it leaves. An edit that finds its own there is refused.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import pairwise
 
 from tenfold.client.directory.background.holder import Holder
@@ -81,28 +81,25 @@ def _predecessors(entry: Entry, beside: list[Entry], elsewhere: list[Entry]) -> 
 
 @dataclass(frozen=True)
 class OpenedName:
-    holder: Holder
-    entry: Entry
+    trail: Sequence[Entry]
+    """From the root of its path to the file."""
+    open_directory: Callable[[Entry], Holder]
     may_be_reused: bool = True
-    above: Sequence[Entry] = ()
-    """The directories on its path, from the root to the holder."""
+
+    @property
+    def entry(self) -> Entry:
+        return self.trail[-1]
+
+    @cached_property
+    def holder(self) -> Holder:
+        return self.open_directory(self.trail[-2])
 
     async def confirm(self, caps: set[Cap], program: str, *, is_fenced: bool) -> None:
         """Saves the row, so that a rename which has read it starts again. One that has marked it is settled first.
 
         A file without a fence may have been renamed since it was opened. For its maker it may be anywhere.
         """
-
-        async def sign(rows: Rows) -> None:
-            if not (row := await rows.get(now_named)) or caps.isdisjoint(row.caps):
-                raise _moved(name)
-            if self.may_be_reused and edit not in row.first_edits:
-                self._rule_out_departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key, program)
-            edits = tuple(dict.fromkeys((edit, *row.first_edits)))[:MAX_NAMES]
-            await rows.set(row.name, row.but(ctime_ns=max(row.ctime_ns + 1, now_ns), first_edits=edits))
-
         name = now_named = self.entry.name
-        edit, now_ns = self._signature(program), self.holder.session.peers.host.wall_us() * 1000
         if self.may_be_reused:
             elsewhere = await self._rows_in_former_directories(program, is_fenced=is_fenced)
             entries = (await self.holder.table.listing()).entries
@@ -110,16 +107,37 @@ class OpenedName:
             names = [entry.name for entry in entries if not caps.isdisjoint(entry.caps)]
             now_named = names[0] if names and not (is_fenced or name in names) else name
         with suppress(*[ConflictError, DeletedError] * (not (is_fenced or self.may_be_reused))):
-            await self.holder.edit(sign)
+            await self.holder.edit(partial(self._sign, len(self.trail) - 1, now_named, caps, program))
+        for depth in range(1, len(self.trail) - 1):
+            with suppress(*[ConflictError, DeletedError] * (not self.may_be_reused)):
+                await self._sign_directory(depth, program)
 
-    def _signature(self, program: str) -> bytes:
-        return _hashed(f"{self.entry.name}/{program}")
+    async def _sign_directory(self, depth: int, program: str) -> None:
+        """It may have been renamed since the file was opened."""
+        parent, entry = self.open_directory(self.trail[depth - 1]), self.trail[depth]
+        rows = [row for row in (await parent.table.listing()).entries if row.names_same(entry)]
+        row = min(rows, key=lambda row: row.name != entry.name, default=entry.but(first_edits=()))
+        if self._signature(depth, program) not in row.first_edits:
+            await parent.edit(partial(self._sign, depth, row.name, set(row.caps), program))
 
-    def _rule_out_departed(self, section: bytes, read_key: bytes, program: str) -> None:
+    async def _sign(self, depth: int, name: str, caps: set[Cap], program: str, rows: Rows) -> None:
+        if not (row := await rows.get(name)) or caps.isdisjoint(row.caps):
+            raise _moved(self.trail[depth].name)
+        if (edit := self._signature(depth, program)) not in row.first_edits and self.may_be_reused:
+            self._rule_out_departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key, depth, program)
+        ctime_ns = max(row.ctime_ns + 1, rows.session.peers.host.wall_us() * 1000)
+        edits = tuple(dict.fromkeys((edit, *row.first_edits)))[:MAX_NAMES]
+        await rows.set(row.name, row.but(ctime_ns=ctime_ns, first_edits=edits))
+
+    def _signature(self, depth: int, program: str) -> bytes:
+        return _hashed("/".join([*(entry.name for entry in self.trail[depth:]), program]))
+
+    def _rule_out_departed(self, section: bytes, read_key: bytes, depth: int, program: str) -> None:
         salt, departed = _departed(section, read_key)
-        if _salted(salt, self._signature(program)) in departed:
+        if _salted(salt, self._signature(depth, program)) in departed:
+            path = "/".join(entry.name for entry in self.trail[depth:])
             raise ConflictError(
-                f"{program}:1 was sent to a {self.entry.name!r} that has since been moved to another directory; if"
+                f"{program}:1 was sent to a {path!r} that has since been moved to another directory; if"
                 " this is a new file, number its edits under another name"
             )
 
@@ -142,15 +160,15 @@ class OpenedName:
     async def _rows_in_former_directories(self, program: str, *, is_fenced: bool) -> list[Entry]:
         """In those that have had its directory's path. A fenced file must not have lost that path itself."""
         others: list[Entry] = []
-        for parent, entry in pairwise(self.above):
-            rows = await self._rows_in([parent])
+        for depth, (parent, entry) in enumerate(pairwise(self.trail[:-1]), 1):
+            rows = await self._rows_in([parent], depth)
             if is_fenced and not any(row.name == entry.name and row.names_same(entry) for row in rows):
                 raise _moved(entry.name)
-            others = _predecessors(entry, rows, await self._rows_in(others))
-        return await self._rows_in(others, program)
+            others = _predecessors(entry, rows, await self._rows_in(others, depth, program))
+        return await self._rows_in(others, len(self.trail) - 1, program)
 
-    async def _rows_in(self, directories: list[Entry], program: str = "") -> list[Entry]:
-        """Raises if a file that the `program` has signed has left one of them."""
+    async def _rows_in(self, directories: list[Entry], depth: int, program: str = "") -> list[Entry]:
+        """Raises if a row that the `program` has signed has left one of them."""
         session, rows = self.holder.session, []
         for directory in directories:
             if isinstance(directory.cap, WriteCap):
@@ -158,5 +176,5 @@ class OpenedName:
                     rows += (await (table := Table(session, directory.cap)).listing()).entries
                     if program:
                         section = (await table.file.own_header()).section(Tag.DEPARTED)
-                        self._rule_out_departed(section, directory.cap.read_cap().read_key, program)
+                        self._rule_out_departed(section, directory.cap.read_cap().read_key, depth, program)
         return rows
