@@ -48,6 +48,13 @@ async def is_moved_out(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], 
     return False
 
 
+async def has_moved_out(cap: Cap, section: bytes, opener: Callable[[Cap], "File"]) -> bool:
+    """For a reader of the section, who calls no move off. Only the write cap can tell."""
+    if not (isinstance(cap, WriteCap) and len(section) == KEY_BYTES):
+        return False
+    return await opener(WriteCap(_masked(section, cap))).verdict(None) is Verdict.DONE
+
+
 async def is_in_trash(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host) -> bool:
     return await is_moved_out(cap, draft, opener, host) or draft.sections.get(Tag.REMOVED) == TRASHED
 

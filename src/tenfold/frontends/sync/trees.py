@@ -139,7 +139,7 @@ class Times(msgspec.Struct, frozen=True, gc=False, array_like=True):
 
 
 class Attempt(msgspec.Struct, frozen=True, gc=False):
-    """A change to a path that was begun, and may have taken effect. One field is set."""
+    """A change to a path that was begun, and may have taken effect. One field is set, or `to` and `is_copied`."""
 
     sent: Local | None = None
     """What was saved or added."""
@@ -153,6 +153,8 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     """A directory was sent to the trash with all that it holds, or a file."""
     followed: str = ""
     """Where it was moved in the folder, as on the grid."""
+    is_copied: bool = False
+    """The move leaves a share, so what arrives has new keys."""
 
 
 def is_unknown(content: bytes) -> bool:

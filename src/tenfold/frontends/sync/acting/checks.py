@@ -17,6 +17,7 @@ from tenfold.frontends.sync.disk.folder import Folder
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.grid.grid_tree import identity_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
+from tenfold.frontends.sync.grid.share import RemovedError
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 
@@ -89,8 +90,9 @@ class Checks:
         if entry.cap and entry.kind is Kind.FILE and not entry.counted:
             try:
                 with self._remote.doubting(identity_of(entry.cap)):
-                    await self._grid.file(entry.cap).stat()
-            except DeletedError:
+                    stat = await self._grid.file(entry.cap).stat()
+                    await self._remote.check_link_not_removed(entry.cap, Header.parse(stat.header))
+            except (DeletedError, RemovedError):
                 raise OutdatedError from None
 
     async def only_name(self, directory: str) -> None:

@@ -51,6 +51,7 @@ from tenfold.frontends.sync.acting.trashing import Trashing
 from tenfold.frontends.sync.acting.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.acting.uploading import upload
 from tenfold.frontends.sync.acting.workers import LARGE_BYTES, is_small_addition, paths_of
+from tenfold.frontends.sync.choices import changing_choices, read_choices
 from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.busy_databases import copy_between_commits
 from tenfold.frontends.sync.disk.content import ChangedError, Checked, digest_of, open_file, stamp_of
@@ -86,6 +87,7 @@ from tenfold.frontends.sync.trees import (
     Synced,
     Times,
     child_of,
+    is_within,
     parent_of,
 )
 
@@ -439,7 +441,7 @@ class Steps:
             if not (old and old.names_same(entry)):
                 raise ChangedError
             was_shared = step.is_replaced and (old.given or self._remote.has_shared_within(step.path))
-            self._record.begin(step.path, Attempt(to=step.to))
+            self._record.begin(step.path, Attempt(to=step.to, is_copied=leaves))
             await self._flush()
             if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
                 await source.rename(
@@ -454,9 +456,18 @@ class Steps:
                 step.path,
                 step.to,
             )
+        if copies:
+            self._move_skips(step)
         moved = self._record.move(step.path, step.to)
         if copies:
             self._record.put({to + path[len(step.path) :]: _as_copied(node, copies) for path, node in moved.items()})
+
+    def _move_skips(self, step: Step) -> None:
+        """A skipped directory is followed by its identity, which its copy does not have."""
+        if inside := [at for at in read_choices(self._folder.top).skipped if is_within(at, [step.path])]:
+            with changing_choices(self._folder.top) as choices:
+                choices.skipped = {at: one for at, one in choices.skipped.items() if at not in inside}
+                choices.skip([step.to + at[len(step.path) :] for at in inside])
 
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote

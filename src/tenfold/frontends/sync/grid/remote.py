@@ -17,6 +17,7 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.notices import is_removed
 from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.removed import has_moved_out
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -395,6 +396,8 @@ class RemoteTree:
                 changed, listed = await self._list(cap, unannounced=unannounced)
                 self._check_not_removed(cap, file.latest.header if file.latest else None)
             stat = (cap.directory and file.last_seen) or await file.stat()
+            if not cap.directory and file.latest:
+                await self.check_link_not_removed(cap, file.latest.header)
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
                 self._note_deleted(cap)
@@ -432,6 +435,14 @@ class RemoteTree:
             headers += [Header.parse(stat.header) for stat in stats if stat.header]
         names = (entry for listed in self.tree.listings.values() for entry in listed.directories.values())
         if any(map(is_removed, headers)) and not any(entry.counted and entry.cap == directory for entry in names):
+            raise RemovedError
+
+    async def check_link_not_removed(self, file: Cap, header: Header) -> None:
+        """A link goes on leading to its file in the owner's trash."""
+        entries = filter(None, map(self.entries.get, self.tree.paths_of(identity_of(file))))
+        if not all(entry.counted for entry in entries) and (
+            is_removed(header) or await has_moved_out(file, header.section(Tag.MOVED_OUT), self.grid.file)
+        ):
             raise RemovedError
 
     def _note_deleted(self, cap: Cap) -> None:

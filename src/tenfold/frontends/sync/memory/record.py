@@ -71,7 +71,8 @@ def _decode_times(raw: bytes) -> Times:
 def _encode_attempt(attempt: Attempt) -> bytes:
     sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
     agreed = attempt.agreed and _encode(attempt.agreed)
-    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, agreed, attempt.trashed, attempt.followed])
+    rest = attempt.trashed, attempt.followed, attempt.is_copied
+    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, agreed, *rest])
 
 
 def _decode_attempt(raw: bytes) -> Attempt:

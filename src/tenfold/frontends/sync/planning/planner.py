@@ -173,7 +173,7 @@ def plan(
     planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_new, links, ended)
     if lost := planning.revived() + planning.unmounted() + planning.superseded() + planning.disowned():
         return [Step(Do.MERGE, path) for path in lost]
-    if followed := planning.followed():
+    if followed := planning.followed() or planning.copied_out():
         return followed
     if forgotten := planning.missing_from({*skipped, *unskipped}, {*deleted}):
         return [Step(Do.FORGET, path) for path in forgotten]
@@ -424,6 +424,16 @@ class _Planning:
         begun = ((at, one.followed) for at in self._here.gone & self._attempts.keys() for one in self._attempts[at])
         tried = {move for move in begun if move[1]}
         return [self._step(Do.MOVE_RECORD, *move) for move in self._here.moves() if move in tried] if tried else []
+
+    def copied_out(self) -> list[Step]:
+        """Records this device's moves out of shares that were cut off. The copies' contents are then compared."""
+        begun = ((at, one.to) for at, attempts in self._attempts.items() for one in attempts if one.is_copied)
+        return [
+            self._step(Do.MOVE_RECORD, source, to)
+            for source, to in begun
+            if source in self._synced and to in self._remote and to not in self._synced
+            if not (_is_same(self._remote.get(source), self._synced[source].remote) or is_within(source, self._skipped))
+        ]
 
     def is_emptied(self, arrivals: Container[str], is_checkout: Callable[[bool], bool]) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
