@@ -128,6 +128,8 @@ class KeptReads:
 
         for copy in *(copy for copy, one in self._held(index, state) if is_shown(one)), *state.copies * with_held:
             if (copy.header.id, copy.share) == (request.version, request.share):
+                if copy.missing and card and card.share == copy.share and await self._view(card, request.version):
+                    break  # The shelf has it too, and that is the one which `versions` lists.
                 if isinstance(request, GetHashes):
                     return Hashes(b"".join(await shares.tiling(copy, request.nodes)))
                 records, proof = await shares.records(copy, request.first, request.count)
