@@ -111,6 +111,7 @@ async def test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time(wor
         assert edits < 300
     assert edits > 80, "the rebuild outlasted the time for which a superseded version stays readable by itself"
     assert traffic.records_in[server] <= budget(2 * MIB) + edits * CHUNK_COST
+    await asyncio.sleep(300)  # It fetches the earlier versions.
     fetched = traffic.records_in[server]
     for _ in range(20):
         await file.append(b"applied as it comes")
@@ -196,7 +197,11 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
     await asyncio.sleep(15)
     traffic.messages.clear()
     await asyncio.sleep(200)
-    assert set(traffic.messages) <= {"Beat", "Poll", "Seen", "News"}
+    idle = {"Beat", "Poll", "Seen", "News", "CompareKept", "KeptDigests"}
+    assert set(traffic.messages) <= idle | {"GetKept", "KeptVersions"}  # Holders compare the new earlier versions.
+    traffic.messages.clear()
+    await asyncio.sleep(100)
+    assert set(traffic.messages) <= idle
 
 
 @simulated(converges=False)

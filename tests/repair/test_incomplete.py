@@ -49,9 +49,11 @@ class Edited:
         return self.world.hold(Look, GetHashes, Supply, sources=self.world.servers)
 
 
+@pytest.mark.parametrize("history", [False, True])
 @pytest.mark.parametrize("vanished", [4, 6])
 @simulated(servers=16, group_bits=0)
-async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanished):
+async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanished, history):
+    world.old_files = not history
     edited = await Edited.of(world, 32 * MIB)
     for server in world.servers:
         server.bandwidth_bytes_s = 400_000
@@ -71,7 +73,8 @@ async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanis
         server.kill()
     await restored(world, edited.file, limit_s=900)
     stand_ins = [server for server in world.servers if server.server and server not in edited.holders]
-    assert all(server.server.repair.stats().fetched_bytes <= budget(32 * MIB) for server in stand_ins)
+    fetched = max(server.server.repair.stats().fetched_bytes for server in stand_ins)
+    assert fetched <= budget(32 * MIB) or (history and fetched < 64 * MIB)  # Earlier versions count too.
 
 
 @simulated()

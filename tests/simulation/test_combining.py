@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import re
 from unittest import mock
 
 import pytest
@@ -137,11 +138,12 @@ async def test_a_version_names_each_member_whose_append_it_has(world):
     cap = (await world.device().create(b"")).cap
     files = [await world.device(f"m{number}").open(cap) for number in range(12)]
     stats = await asyncio.gather(*(file.append(b"line\n") for file in files))
-    [header] = combined_versions(world)
     names = [f"m{number}" for number, stat in enumerate(stats) if stat.saved_in]
-    assert sorted(appenders_of(header, cap.read_cap().read_key)) == sorted(names)
-    [revision] = await files[0].device.run(files[0].recorded.file.history())
-    assert sorted(revision.author.partition(": ")[2].split(", ")) == sorted(names)
+    listed = [name for header in combined_versions(world) for name in appenders_of(header, cap.read_cap().read_key)]
+    assert names and sorted(listed) == sorted(names)
+    revisions = await files[0].device.run(files[0].recorded.file.history())
+    shown = {name for revision in revisions for name in re.findall(r"m\d+", revision.author)}
+    assert shown == {f"m{number}" for number in range(12)}
     assert not Header.parse((await files[0].write(0, b"L")).header).section(Tag.APPENDERS)
 
 

@@ -66,8 +66,8 @@ async def test_repeats_that_never_make_seven_leave_repair_its_room(world, monkey
     file = await world.device(timeout_s=2).open(file.cap)
     for _ in range(3):
         assert isinstance(await outcome(file.replace(b"!")), TenfoldError)
-    piled = sum(len(header.raw) for header in (await hand.look(hand.holders[1])).headers())
-    assert 12_000 < piled <= 13_000
+    sizes = [len(header.raw) for header in (await hand.look(hand.holders[1])).headers()]
+    assert sum(sizes) > 12_000 and sum(sizes[:-1]) <= 13_000  # A holder looks at the pile before it adds to it.
     starved.release()
     world.calm()
     await asyncio.sleep(120)

@@ -6,7 +6,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from tenfold.errors import UnavailableError
+from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import parse_statement
 from tenfold.net.link import QUIET_REQUESTS
 from tenfold.peers.timing import LATE_S
@@ -30,10 +30,10 @@ async def without_four(world):
     return file
 
 
-async def gives_up_in_time(world, cap):
+async def gives_up_in_time(world, cap, edit=lambda file: file.append(b"A"), errors=UnavailableError):
     began_s = world.clock()
-    with pytest.raises(UnavailableError, match=r"holders needed could answer$"):
-        await (await world.device(timeout_s=TIMEOUT_S).open(cap)).append(b"A")
+    with pytest.raises(errors, match=r"holders needed could answer$"):
+        await edit(await world.device(timeout_s=TIMEOUT_S).open(cap))
     assert TIMEOUT_S < world.clock() - began_s < 2 * TIMEOUT_S + LATE_S
 
 
@@ -61,7 +61,15 @@ async def test_a_claim_is_above_those_of_its_device_that_too_few_answered(world)
 @simulated(seeds=range(2))
 async def test_rivals_in_an_outage_do_not_keep_each_other_trying(world, devices):
     file = await without_four(world)
-    await asyncio.gather(*(gives_up_in_time(world, file.cap) for _ in range(devices)))
+    await asyncio.gather(*(gives_up_in_time(world, file.cap, lambda one: one.write(0, b"A")) for _ in range(devices)))
+
+
+@pytest.mark.parametrize("devices", [1, 2, 5, 20])
+@simulated(seeds=range(2))
+async def test_appenders_in_an_outage_do_not_keep_each_other_trying(world, devices):
+    """One that has posted its append for a rival to save cannot know the outcome."""
+    file, errors = await without_four(world), (UnavailableError, *[OutcomeUnknownError] * (devices > 2))
+    await asyncio.gather(*(gives_up_in_time(world, file.cap, errors=errors) for _ in range(devices)))
 
 
 @simulated(servers=14, group_bits=0, seeds=range(2))

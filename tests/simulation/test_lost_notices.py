@@ -151,10 +151,13 @@ async def test_a_writer_that_dies_after_saving_above_a_deletion_leaves_no_charge
 @simulated(servers=11, group_bits=0)
 async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(world, saved):
     """The holder returns empty, and gets only a version that overwrites the chunk which the stand-in has."""
+    world.old_files = True  # With history, the stand-in would also wait until the holder has the earlier versions.
     file = await world.device().create(world.random.randbytes(2 * CHUNK_BYTES))
     holders = world.holders(file)
     [stand_in] = set(world.servers) - set(holders)
-    for server in holders[:3]:
+    holders[0].kill()
+    await world.until(lambda: stand_in in world.holders(file), 600)  # That takes ten servers.
+    for server in holders[1:3]:
         server.kill()
     await asyncio.sleep(NOTICED_S)
     await file.read()  # The device learns of the stand-in.

@@ -12,6 +12,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.claims import Proposal
 from tenfold.client.write.combiner import Combiner
 from tenfold.client.write.crowd import Crowd
 from tenfold.client.write.draft import Draft
@@ -28,7 +29,7 @@ from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import Survey
 from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Appended, Offer
-from tenfold.protocol.file.quorums import LIARS
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
 from tenfold.protocol.file.saving import Session
 from tenfold.protocol.membership.credits import credit_by
 from tenfold.protocol.wire.mailbox_messages import HELD_S, Post, Posted
@@ -66,12 +67,14 @@ class Posting:
         is_small = sum(len(line.data) + 4 * len(line.once or "") for line in lines) <= offers.MAX_OFFERED_BYTES
         return cls(crowd, batch, session, lines) if is_small else None
 
-    def is_turned_away(self, claim: Survey, *, has_rival: bool) -> bool:
+    def is_turned_away(self, claim: Proposal, *, has_rival: bool) -> bool:
         """Whether a claim has failed because holders have a queue. Liars alone cannot send a device to a mailbox."""
         self._close_offers(claim)
         replies = (reply for reply in claim.replies.values() if isinstance(reply, Refused))
         newest = [self._header(reply.highest) for reply in replies if reply.reason == Reason.CROWDED]
         if not (self.may_post and newest) or (has_rival and len(newest) <= LIARS):
+            return False
+        if claim.suspects_outage and len(claim.replies) < WRITE_QUORUM:  # No combiner could save it either.
             return False
         base = max(filter(None, newest), key=lambda header: header.version, default=None)
         if len(newest) <= LIARS or not base:
