@@ -207,7 +207,7 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
 @simulated(converges=False)
 async def test_a_rebuild_keeps_little_in_flight_while_it_would_delay_members(world):
     device = world.device()
-    large, small = await device.create(world.random.randbytes(8 * MIB)), await device.create(b"x")
+    large, small = await device.create(world.random.randbytes(12 * MIB)), await device.create(b"x")
     await restored(world, large)
     server = world.servers[0]
     server.latency_s = 0.02
