@@ -27,11 +27,3 @@ def oldest_protocol(switched_on: Collection[str]) -> int:
     """
     is_upgrading = REQUIRED.issubset(switched_on) and PROTOCOL_6 not in switched_on
     return OLDEST_PROTOCOL if is_upgrading else PROTOCOL
-
-
-HISTORY, VEILED_MOVES = "history", "veiled-moves"
-
-
-def may_have_0_6(switched_on: Collection[str]) -> bool:
-    """Whether over three of a group's servers may still run that release."""
-    return VEILED_MOVES not in switched_on
