@@ -66,7 +66,7 @@ async def test_a_holder_with_a_full_list_gets_a_missed_version_in_the_place_of_a
 
 @on_device()
 async def test_a_holder_at_the_end_of_an_allowance_gets_a_missed_version_and_then_rests(world, grid):
-    await publish(world, grid, quotas={grid.peers.key: 3_000_000})
+    await publish(world, grid, quotas={grid.peers.key: 1_105_000})
     await save(world, file := await grid.create(b"0"), 3 * MOST, 150_000)
     text = await miss_a_lasting_version(world, grid, file, world.servers[:2], 150_000)
     (shelf,) = await shelves(world, file)
