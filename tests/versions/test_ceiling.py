@@ -9,7 +9,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.errors import RefusedError
 from tenfold.protocol.wire.messages import Announce
 from tests.versions.helpers import contents, later, on_device, settled
-from tests.versions.holding import QUOTA, held, limit, reviewed
+from tests.versions.holding import QUOTA, held, limit, reviewed, set_time
 
 CEILING = QUOTA * 3 // 2
 TENTH = 94_000
@@ -104,6 +104,39 @@ async def test_versions_that_are_called_saved_only_later_are_charged_as_they_com
     assert CEILING * 0.85 < await total(grid) <= CEILING
 
 
+@pytest.mark.parametrize("save", [in_place, by_renaming])
+@on_device(converges=False)
+async def test_rewriting_a_sixteenth_of_a_full_quota_is_never_refused(world, grid, save):
+    quota = 4_000_000
+    root, _ = await home(world, grid, 1, quota // 16, quota)
+    free_bytes = (await grid.usage()).free_bytes - (quota // 16 + 40_000) * (save is by_renaming)
+    await (root / "rest").create(world.random.randbytes(free_bytes - 20_000))
+    for _ in range(11):
+        await set_time(world, grid, 24 + 1.25)  # Nine midnights are held at this hour.
+        for pause_s in 0, 1, 70:
+            await asyncio.sleep(pause_s)
+            await save(root / "0", world.random.randbytes(quota // 16))
+            await root.grid.chores.finished()
+        await reviewed(world)
+        assert await total(grid) < quota * 1.65
+
+
+@on_device(converges=False)
+async def test_an_editor_that_rewrites_a_150th_of_the_quota_each_minute_has_nine_versions_held_at_most(world, grid):
+    quota = 15_000_000
+    root, _ = await home(world, grid, 1, quota // 150, quota)
+    await (root / "rest").create(world.random.randbytes(quota * 98 // 100))
+    file = await (root / "0").open()
+    for _ in range(10):
+        for _ in range(4):
+            await file.replace(world.random.randbytes(quota // 150))
+            await asyncio.sleep(60)
+        assert await total(grid) <= quota * 3 // 2
+        await later(world, 1, reviewed=False)
+    held_bytes = world.servers[0].server.history.ceiling.held_bytes(grid.peers.key)
+    assert held_bytes < 9.5 * quota // 150 * 1539 // 4096
+
+
 @on_device()
 async def test_history_uses_unused_quota_and_gives_way_as_files_grow(world, grid):
     await limit(world, grid)
@@ -153,3 +186,39 @@ async def test_names_can_be_removed_and_history_forgotten_at_the_ceiling(world, 
     await (root / "2").rename(root / "two")
     await root.forget_history()
     assert {"0", "1", "2"}.isdisjoint(entry.name for entry in await root.entries())
+
+
+@on_device(converges=False)
+async def test_a_colleague_who_fills_the_ceiling_does_not_keep_the_owner_from_unsharing(world, grid):
+    async def attack(other):
+        with other.peers.taking_back():  # Only the owner can sign for that.
+            assert await flood(world, other.path(cap), texts)
+
+    root, texts = await home(world, grid, 16, 40_000)
+    cap, colleague = (await root.entry()).cap, world.device("colleague")
+    await (root / "large").create(world.random.randbytes(100_000))
+    await later(world, 1, reviewed=False)
+    for _ in range(2):
+        for name in texts:
+            with suppress(RefusedError):
+                await (root / name).put(world.random.randbytes(40_000))
+        await later(world, 1, reviewed=False)
+    await colleague.run(attack(colleague.grid))
+    before = {name: await (await (root / name).open()).read() for name in texts}
+    await root.unshare()
+    assert (await root.entry()).cap != cap
+    assert {name: await (await (root / name).open()).read() for name in texts} == before
+    await settled()
+    assert CEILING < await total(grid) <= CEILING + QUOTA
+
+
+@on_device(servers=30, group_bits=4, converges=False)
+async def test_the_ceiling_holds_on_a_grid_of_thirty(world, grid):
+    root, texts = await home(world, grid, 40, 15_000)
+    for _ in range(4):
+        for name in texts:
+            await flood(world, root, [name], size=15_000)
+            await asyncio.sleep(3)
+        await later(world, 1, reviewed=False)
+        await reviewed(world)
+    assert await total(grid) <= CEILING * 1.15

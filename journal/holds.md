@@ -1,0 +1,106 @@
+# History that no key can erase
+
+## The problem
+
+Six documented commands, run with the keys of a stolen laptop, left 0 of 81 files: on the grid, on the member's other computer and on a colleague's. A write cap could erase any history, and ransomware can run those commands.
+
+Honest use lost versions too. History had three guards against a burst of rewrites, and each had a hole ([the record](bugs/guard-left-too-early.md)):
+
+| Hole | Measured |
+|---|---|
+| Young files' first versions gave way | With four files of 180 kB under 1 MB, some had nothing to go back to |
+| What was saved minutes before an upload gave way | Two of four contents |
+| Saves by renaming escaped the allowance | 28.3 MB of 10 MB |
+| Files from before history had none after a small edit | Always |
+
+## The rule
+
+**A holder frees a copy only on the day on which it came. It holds any other for eight days, at its owner's expense.**
+The rule reads nothing that a writer controls, except for the day within an hour of midnight. `protocol/file/holding.py` has it.
+
+A first model ran it against a patched client and three liars, over 2,000 seeded schedules, and caught 16 of 16 planted faults. Those faults are the simpler rules that fail:
+
+| Simpler rule | Why it fails |
+|---|---|
+| Hold only what the next header names, or let `since` or a deletion erase | The thief signs those |
+| Believe the signed day at any hour | The thief dates the replacement yesterday |
+| Never use the signed day | Holders hold different versions of a busy file, and none has four |
+| The device signs by its own clock, or an earlier day than it has just read | A directory at midnight names a file that was not there |
+| Hold only what is known to be saved | A holder may have missed the notice |
+| Date a replacement by when the newer copy came | The thief calls a failed save saved, days later |
+| Seven days | The theft can come 26 hours after the last good midnight |
+| Hold every replaced copy | An editor that saves each minute is refused |
+
+## Other options
+
+| Option | Result |
+|---|---|
+| Whatever was replaced within a day never gives way | Built: [the patch](patches/history-last-day-stays.patch). It closed the first three holes and removed 56 lines. But 14 of 104 other cases failed, eleven by a refused save: a file of a tenth of the quota could be rewritten about five times a day. And a write cap still erased everything |
+| Only the owner's key erases at once | Not built. That key is on the laptop |
+| A separate key for erasing, or the keeper's | Not built. It would be lost or kept on the laptop, and a keeper can be tricked |
+| Seal every old file again in one migration | Not built. It needs each write cap and an upload of everything. A holder can keep the old version with neither |
+| The midnight rule alone | It holds nothing that was saved today, so the first two holes stay |
+| **The midnight rule, one guarded version, and one ceiling** | Chosen |
+
+## Decisions in building it
+
+**A held version is a kept version with two more numbers,** its first and last midnight. Erasing it sets its days of history to 0. So the shelf, undos, scrubbing and reading needed almost no change.
+
+**One guard replaces three.** It is the first version of a live file that was replaced within 24 hours and is not held. Guarding that had been tried before, and undone because a new file of over half the quota could not be saved twice.
+What changed is that history may now use unused quota: that file passes up to three quarters of a quota.
+
+It first counted in full beside a file's holds. Then rewriting four of eight files three times in a day was refused, which the old guard had allowed. It now counts only as far as it is larger than they are.
+
+**Trash that gives way is refused like a rewrite.** We first let every deletion pass, since it is held anyway. Ransomware that saves under new names could then push over half a quota of originals out of the trash, and the restore itself was refused.
+
+**The day of each change is in the log.** The first plan dated a replayed replacement at the restart. A power cut just before midnight would then have held every version in a busy file's log, and refused saves for eight days.
+
+**A version is charged when it arrives,** and not when its notice does. Otherwise a thief sends unconfirmed rewrites of all files, each of which finds the account empty, and then the notices.
+
+**A card has what a held version shares with the current one.** A one-byte edit holds one chunk, and each later edit of that day adds to the same hold. Without that number, either the later edits are free, or an editor is charged for the whole file at each save.
+
+**Versions without history have no openers,** so closing their records protects nothing. Servers ask for a signature by the file's key instead. Any server of the grid may still fetch them, since repair needs that.
+
+## Where two demands conflict
+
+| Demands | What was chosen |
+|---|---|
+| One ceiling of 1.5 quotas, and never refusing a sixteenth a day | Eight sixteenths are exactly half a quota. But the shelf adds 4%, and a ninth midnight is held until 02:00. A member who has kept to a sixteenth on each of nine days may therefore pass the ceiling by that much. Letting *anyone* add a sixteenth a day was simpler, but gives a flooder two quotas |
+| That ceiling, and `unshare` at any time | Unsharing a full quota needs the old tree held and the new one stored, and holders cannot tell it from a theft. So saves that the owner signs for it get one more quota. A colleague cannot sign them. A thief with the owner's key can, and so can take 2.5 quotas of disk; the keeper's `coop rekey` then lends room |
+| Holds, and repair on a full disk | Holds stay. A thief could otherwise fill the disks to erase them |
+
+## Wrong guesses
+
+- We expected `coop rekey` to give the member an empty account. It changes only the device's key, so the thief's holds stay charged.
+- Two spans of midnights were first joined by taking the lowest and the highest. A version that is held without having seen a midnight could then be listed for days on which it did not exist.
+- The shelf sorted versions by number alone. History never kept twins, but holds do.
+
+## What it costs
+
+In the simulator, on one holder. A file of 1 MB has a share of 361,375 bytes.
+
+| What happens to that file | Held, for eight days |
+|---|---|
+| Made and deleted on one day | Nothing |
+| 100 bytes edited | 3,593 bytes |
+| Deleted | 379,662 bytes, or 105% of its share |
+| Rewritten three times a day, for ten days | 3,036,290 bytes: eight versions |
+
+So one who rewrites a 150th of the quota each minute, as 100 MB of 15 GB, has about 6% of it held. The most that honest use takes is what it was, 1.5 quotas, but members now reach it sooner, since history uses unused quota.
+A deletion's disk comes back after eight days instead of at once. Its share is copied to the shelf within a minute, which costs one read and one write of it.
+
+Saves of 100 bytes to 20 files that were two days old, on simulated disks with 5 ms seeks and syncs:
+
+| | Median wait | Longest | Requests | Writes and syncs on a holder |
+|---|---|---|---|---|
+| The day's first save, without the rule | 19.4 ms | 34.3 ms | 20 | 6.6 |
+| With it | 19.4 ms | 34.3 ms | 20 | 6.6 |
+| A later save, either way | 19.4 ms | 27.0 ms | 20 | 6.8 |
+
+The day rides in the log's record and the time in the replies, and history already kept each hour's first save. A header grows by 5 bytes, a reply by 5, a log record by about 7, and a file's card from 122 to 134.
+The simulator does not count processor time, and we have not timed real servers.
+
+## What is still open
+
+- Work since the last midnight has no guarantee against a key.
+- Servers estimate what a save displaces from its header until the file is settled, within a minute. Holes are not seen there. A patched client that punches holes and fills them within that minute can reach two quotas.
