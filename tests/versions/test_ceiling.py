@@ -213,12 +213,14 @@ async def test_a_colleague_who_fills_the_ceiling_does_not_keep_the_owner_from_un
 
 
 @on_device(servers=30, group_bits=4, converges=False)
-async def test_the_ceiling_holds_on_a_grid_of_thirty(world, grid):
-    root, texts = await home(world, grid, 40, 15_000)
-    for _ in range(4):
-        for name in texts:
-            await flood(world, root, [name], size=15_000)
-            await asyncio.sleep(3)
-        await later(world, 1, reviewed=False)
-        await reviewed(world)
-    assert await total(grid) <= CEILING * 1.15
+async def test_on_a_larger_grid_the_ceiling_is_for_all_servers_together(world, grid):
+    """Each server has a third of the files, and would by itself allow all of this."""
+    root, texts = await home(world, grid, 20, 35_000)
+    await flood(world, root, texts, size=35_000)
+    await settled()
+    await later(world, 1, reviewed=False)
+    refused = 0
+    for name in texts:
+        refused += await flood(world, root, [name], size=35_000)
+        await asyncio.sleep(1)
+    assert refused >= 17
