@@ -73,6 +73,7 @@ It first counted in full beside a file's holds. Then rewriting four of eight fil
 
 - We expected `coop rekey` to give the member an empty account. It changes only the device's key, so the thief's holds stay charged.
 - Two spans of midnights were first joined by taking the lowest and the highest. A version that is held without having seen a midnight could then be listed for days on which it did not exist.
+- A held version was laid on the current copy even if that was still empty, since repair would fill it. A thief could delete the file first, and all ten shares were lost in a test. The undo now takes those chunks along.
 - The shelf sorted versions by number alone. History never kept twins, but holds do.
 
 ## What it costs

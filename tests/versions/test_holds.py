@@ -1,6 +1,7 @@
 """A holder frees a copy only on the day on which it came. Any other it holds for eight days, whatever a key says."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -11,9 +12,10 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import Header, Notice
 from tenfold.format.tree import EMPTY
 from tenfold.peers.days import Days
-from tenfold.protocol.file import holding
+from tenfold.protocol.file import accept, holding
 from tenfold.protocol.wire.history_messages import GetKeptHeaders
 from tenfold.protocol.wire.messages import Announce, Fetch, Records
+from tenfold.server.serving.bases import _empty
 from tests.versions.helpers import contents, kept_bytes, later, on_device, settled
 from tests.versions.holding import held, held_lists, limit, reviewed, set_time, today
 from tests.versions.test_small_disks import stored_bytes
@@ -275,3 +277,30 @@ async def test_no_day_is_signed_until_the_feature_is_on_and_then_an_old_file_is_
     for text in b"3rd", b"4th":
         await file.write(0, text)
     assert await held(grid, file) == [b"two"] and await held(grid, file, today(grid), holders=1) == []
+
+
+@pytest.mark.parametrize("is_shelved", [False, True])
+@on_device(converges=False)
+async def test_a_held_version_is_not_laid_on_a_copy_that_lacks_its_chunks(world, grid, is_shelved):
+    """A thief has the holders take a saved version by its header alone, and deletes the file before they fill it."""
+
+    async def attack(server):
+        def with_empty_copy(state):
+            state, share = accept.with_notice(state, Notice.sign(signer, empty.version)), state.copies[0].share
+            return accept.with_empty_copy(state, empty, share), _empty(empty, share)
+
+        await server.shares.learn(index, with_empty_copy)
+        await server.history.keeper._settle_file(index)
+        await server.shares.store_notice(Announce(Notice.sign(signer, end.version).raw, end.raw))
+
+    file, text = await two_days_old(world, grid)
+    await file.write(0, b"x")
+    await (settled() if is_shelved else asyncio.sleep(1))
+    last, signer, index = await file.own_header(), file.cap.signer, file.cap.index
+    sign = partial(Header.sign, signer, deed=last.deed, session=bytes(8))
+    empty = sign(sequence=last.sequence + 100, size=last.size, root=last.root, parent=last.id)
+    end = sign(sequence=last.sequence + 200, size=0, root=EMPTY, deleted=True)
+    await asyncio.gather(*(server.run(attack(server.server)) for server in world.servers))
+    world.history.holdings.clear()
+    await settled()
+    assert await held(grid, file, today(grid)) == [text]

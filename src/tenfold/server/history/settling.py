@@ -143,13 +143,17 @@ class Settler:
         if anchor and all(one.copy.header.id != anchor.header.id for one in held):
             held = sorted([Held(anchor, None), *held], key=lambda one: one.copy.header.version)
         base, lacking = current, NO_CHUNKS
+        endings = [*(entry.kept.ending for entry in kept.entries), *(one.ending for one in held if one.ending)]
+        # Repair will fill the current copy, unless a thief deletes it first. So no hold waits for that.
+        unfilled = current.missing if current and any(one.nights.last for one in endings) else NO_CHUNKS
         for done, (copy, ending) in enumerate(reversed(held)):
             self.left_to_settle[kept.index] = len(held) - done
             if ending and (entry := kept.find(copy.header.id)):
                 kept.hold(entry, ending.nights)
                 ending = None
             is_base = base and base.header.chunks and base.header.version >= copy.header.version
-            lost = await self._undo(kept, Held(copy, ending), base if is_base else None, lacking)
+            also = unfilled - copy.missing if base is current else NO_CHUNKS
+            lost = await self._undo(kept, Held(copy, ending), base if is_base else None, lacking | also)
             base, lacking = (copy, lost) if ending else (base, lacking)
         kept.stored.anchor = current.header.id if current else b""
 
