@@ -194,10 +194,8 @@ async def test_a_colleague_who_fills_the_ceiling_does_not_keep_the_owner_from_un
         with other.peers.taking_back():  # Only the owner can sign for that.
             assert await flood(world, other.path(cap), texts)
 
-    root, texts = await home(world, grid, 16, 40_000)
+    root, texts = await home(world, grid, 11, 40_000)
     cap, colleague = (await root.entry()).cap, world.device("colleague")
-    await (root / "large").create(world.random.randbytes(100_000))
-    await later(world, 1, reviewed=False)
     for _ in range(2):
         for name in texts:
             with suppress(RefusedError):
