@@ -31,3 +31,18 @@ more on parsing (the best of 15 timings of those functions alone, on a loaded ma
 
 A device that joined earlier has no such signature, and shows as the start of its key until it is given its code again. Servers of 0.5.0 allow 2,048 bytes
 of sections, so a header that is nearly full is saved without its author.
+
+## Several members in one listed version
+
+Four colleagues appended a line each within seconds, and `history` named two of them. A change of author keeps a version at most once a minute, so the last listed version had three members' lines under one name.
+
+| Option | Why not |
+|---|---|
+| Keep a version at every change of author | Two members who append in turn fill a file's 1,024 versions in minutes, and thinning then merges their edits all the same |
+| Let the reader infer it from the flag that says a version was kept in this minute | The flag is gone in the next minute, while the unkept edits are still part of the version |
+| **The writer lists the authors of the versions that it does not keep** | Chosen. It costs one check of a signature when the author changes, and 32 bytes of header for a short name. A save by the same member copies the section |
+
+The section begins with the name of the kept ancestor, because 0.7.0 copies unknown sections for ever, and the names would otherwise outlive their version.
+It first got tag 160, which the signed day took at the same time. An `IntEnum` makes the second an alias without complaint, so the enumeration is now `@unique`.
+
+`unshare` used to sign its copy, so the owner became the author of colleagues' files. The copy now names nobody.

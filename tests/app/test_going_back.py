@@ -4,6 +4,8 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.app.test_true_words import a_moment, put
+from tests.live_grid import tenfold
+from tests.operations.test_restoring_after_theft import PAPERS, household  # noqa: F401
 
 
 def test_going_back_says_so_if_nothing_can_be_put_back(ann):
@@ -13,6 +15,12 @@ def test_going_back_says_so_if_nothing_can_be_put_back(ann):
     ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
     ann.sees("Nothing can be put back to that time")
     expect(ann.page.get_by_role("button", name="back")).to_have_count(0)
+
+
+def test_the_time_that_is_proposed_works_for_a_new_folder(ann):
+    ann.cli("mkdir", "home:new"), a_moment(), put(ann, {"new/plan": b"plan"})
+    ann.page.goto(f"{ann.address}rewind?at=home:new")
+    ann.click("Show what would change"), expect(ann.page.locator(".list")).to_be_visible()
 
 
 def test_going_back_offers_the_nearest_times_from_which_all_is_kept(ann):
@@ -26,3 +34,16 @@ def test_going_back_offers_the_nearest_times_from_which_all_is_kept(ann):
     ann.page.locator(".card.warn a.button").first.click()
     ann.click("Put it back"), ann.sees("have been put back.")
     assert ann.cli("get", "home:log").stdout == b"one"
+
+
+def test_the_app_warns_of_a_jump_in_what_is_held_and_brings_a_deleted_home_back(household, computer):  # noqa: F811
+    _, zoe, _, laptop = household
+    then = a_moment()
+    tenfold("rm", "-r", "--final", "home:papers", "--home", laptop)
+    tenfold("rm", zoe("cap", "write", "home:").text, "--home", laptop)
+    app = computer("desktop", zoe("recovery-code").text)
+    app.page.goto(app.address)
+    app.sees("has been replaced or deleted since yesterday"), app.click("go back in time")
+    app.page.get_by_label("Time").fill(then.removesuffix(":00"))
+    app.click("Show what would change", "Put it back"), app.sees("have been put back.")
+    assert {path: zoe("get", f"home:{path}").text for path in PAPERS} == PAPERS

@@ -322,7 +322,7 @@ def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back
 
 @on_device()
 async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, grid):
-    """One that was empty yesterday too gives way."""
+    """One that was empty yesterday too gives way, and is made again from its held version."""
     root, texts, _ = await two_days_old(world, grid, ["d/a", "d/b", "d/c"])
     await (root / "empty").mkdir()
     await later(world, 2, reviewed=False)
@@ -336,8 +336,7 @@ async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, 
         await (root / name).remove()
         await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
     await settled()
-    changes = await root.restore_to(before, partial=True)
-    assert [change.path for change in changes if change.action == "skip"] == ["home:empty"]
+    assert ("create", "home:empty", "") in await root.restore_to(before)
     assert await read(root, texts) == texts
 
 

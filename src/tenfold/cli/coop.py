@@ -22,6 +22,7 @@ from tenfold.cli.succession import add_succession_verbs, ask_own_keys, some
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, KEY_FILE, Cooperative, Offer
 from tenfold.config.keys import ROSTER_FILE, read_roster
+from tenfold.config.loans import LOAN_DAYS
 from tenfold.config.members import Member
 from tenfold.config.offers import (
     full_names,
@@ -408,11 +409,15 @@ async def _rekey(arguments: argparse.Namespace) -> None:
             name = cooperative.adopt(Member(arguments.name, arguments.id, cooperative.usual_quota_bytes)).name
         else:
             name = _meant(cooperative, arguments.name)
+        before_bytes = cooperative.quota_of(cooperative.member(name))
         cooperative.rekey(name)
         print(cooperative.member_invitation(name).code())
     with redirect_stdout(sys.stderr):
         say_signed(cooperative)
         print("Send the member this code, by a way that the lost device cannot read.")
+        if (lent_bytes := cooperative.quota_of(cooperative.member(name))) > before_bytes:
+            print(f"To make room for a restore, their quota is now {show_size(lent_bytes)}.", end=" ")
+            print(f"The first roster that you sign after {LOAN_DAYS} days sets it back.")
 
 
 async def _revoke(arguments: argparse.Namespace) -> None:

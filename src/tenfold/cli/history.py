@@ -5,9 +5,11 @@ import json
 import sys
 
 from tenfold.admin.groups import counted
+from tenfold.base.times import microseconds, show_time
 from tenfold.cli.places import PLACE, TIME, VERSION, on_grid, shown
 from tenfold.cli.table import print_table
 from tenfold.client.api.grid import Grid
+from tenfold.client.history.erasing import still_held
 from tenfold.client.history.names import ELSEWHERE
 from tenfold.client.history.revision import Revision
 from tenfold.format.caps import WriteCap
@@ -29,6 +31,7 @@ async def _history(grid: Grid, arguments: argparse.Namespace) -> None:
         print(f"History is on. {counted(await path.start_history(), 'file')} had to be sealed again.")
     elif arguments.forget or arguments.forget_moved:
         await path.forget_history(moved=arguments.forget_moved)
+        tell_what_is_held(grid)
     elif arguments.json:
         print(json.dumps(list(map(_fields, revisions := await path.history()))))
         _tell_of_gaps(revisions)
@@ -38,19 +41,32 @@ async def _history(grid: Grid, arguments: argparse.Namespace) -> None:
         _tell_of_gaps(revisions)
         if not all(isinstance(one.cap, WriteCap) for one in revisions):
             print("tenfold: only the write cap shows earlier versions", file=sys.stderr)
-        elif not all(one.header.history for one in revisions[:1]):
+        elif not any(one.header.history or one.held_until for one in revisions):
             print("tenfold: this file keeps no earlier versions; 'tenfold history --on' changes that", file=sys.stderr)
+
+
+def tell_what_is_held(grid: Grid) -> None:
+    """After a command that erases."""
+    if sentence := still_held(grid.peers):
+        print(sentence, file=sys.stderr)
 
 
 def _tell_of_gaps(revisions: list[Revision]) -> None:
     if times := [one.shown_time for one in revisions if one.names_unlisted]:
         print(f"tenfold: some versions from before {times[0]} are missing: lost, or given way", file=sys.stderr)
+    for one in revisions:
+        if one.held_until:
+            print(
+                f"tenfold: {one.version[:12]} is only held, until {show_time(microseconds(one.held_until))}",
+                file=sys.stderr,
+            )
     if others := [one.version[:12] for one in revisions if one.doubt == ELSEWHERE]:
         print(f"tenfold: only --version finds those from under another name: {' '.join(others)}", file=sys.stderr)
 
 
 def _fields(one: Revision) -> dict[str, object]:
-    return {"version": one.version, "time": one.time.isoformat(), "author": one.author, "size": one.size}
+    fields = {"version": one.version, "time": one.time.isoformat(), "author": one.author, "size": one.size}
+    return fields | ({"held_until": one.held_until.isoformat()} if one.held_until else {})
 
 
 def _row(one: Revision) -> tuple[str, ...]:

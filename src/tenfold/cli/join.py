@@ -24,7 +24,7 @@ _UNCONFIRMED = (
 _EXPOSED = (
     "The lost device still knows your caps. With any member's help, whoever has it can read and change your files, new"
     " ones too. 'tenfold rekey CODE --unshare' copies your own trees to fresh keys. That erases their earlier"
-    " versions, and ends every cap that you have given to others."
+    " versions, except those that servers hold for eight days, and ends every cap that you have given to others."
 )
 
 
@@ -116,6 +116,7 @@ async def _see_to_caps(home: Path, unshare: bool | None) -> None:
             raise RefusedError(f"these were not moved, so the lost device may still open them:{reasons}")
         print("The lost device's caps open nothing under your aliases. Run 'tenfold rekey' on each other device now.")
         print("Then keep a new 'tenfold recovery-code': one from before the theft may not lead to your files.")
+        print("If files were changed or erased, run 'tenfold restore home: --at TIME' within a week of that.")
 
 
 def _wants_caps_back() -> bool:

@@ -5,6 +5,7 @@ import asyncio
 import json
 import time
 
+from tenfold.cli.history import tell_what_is_held
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.several import for_each
 from tenfold.client.api.grid import Grid
@@ -58,3 +59,4 @@ async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
 
 async def _empty(grid: Grid, arguments: argparse.Namespace) -> None:
     await grid.path(arguments.path).empty_trash()
+    tell_what_is_held(grid)

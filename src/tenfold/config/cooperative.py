@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import time
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
+from tenfold.config import loans
 from tenfold.config.approvals import approved
 from tenfold.config.invitations import Invitation
 from tenfold.config.key_file import KeyFile, read_key, write_key
@@ -303,14 +305,20 @@ class Cooperative:
         return member
 
     def rekey(self, name: str) -> None:
-        """Shuts out every device of the member until it is given their new invitation."""
+        """Shuts out every device of the member until it is given their new invitation, and lends room to restore."""
         member = self.member(name)
         self.check_not_revoked(member)
         serial, device_keys, sections = self.roster.serial + 1, {**self.roster.device_keys}, {**self.roster.sections}
         for key in self.possible_ids(member):
             device_keys[key] = Signer(self._device_seed(key, serial)).key
             sections |= self._noting_former(key, serial, self.roster)
-        self._issue(device_keys=device_keys, sections=self._noting_ids(sections, [member]))
+        quotas = {**self.roster.quotas}
+        was_invited_here = member.key == Signer(self._seed(Role.MEMBER, member.name)).key
+        is_for_succession = self.roster.term and not (was_invited_here or self._rekeyed_at(self.roster, member.key))
+        if self.book.quotas.belongs_to(self.roster) and not is_for_succession:  # A missing list must not stop this.
+            quotas[member.key], note = loans.lend(sections, member.key, self.quota_of(member), int(time.time()))
+            sections |= note
+        self._issue(device_keys=device_keys, sections=self._noting_ids(sections, [member]), quotas=quotas)
 
     def quota_of(self, member: Member) -> int:
         return self.book.quota_of(member.key, member.quota_bytes)
@@ -393,6 +401,7 @@ class Cooperative:
         books = self.book, theirs, *self._earlier(parted)
         own, grid, *between = map(_with_quotas, books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        both = replace(both, quotas=both.quotas | loans.overruled(grid, own) | loans.overruled(own, grid))
         _check_enough(both.servers)
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
         servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
@@ -492,6 +501,12 @@ class Cooperative:
     def _issue(self, servers: Sequence[ServerEntry] = (), shut_out: Sequence[bytes] = (), **changes: Any) -> None:
         again = dict.fromkeys(key for key in shut_out if key in self.roster.barred)
         changes["sections"] = noting_repeats(changes.get("sections", self.roster.sections), again)
+        if self.book.quotas.belongs_to(self.roster):
+            quotas = changes.get("quotas", self.roster.quotas)
+            ended, changes["sections"] = loans.end_due(
+                changes["sections"], lambda key: quotas.get(key, self.book.quota_of(key, 0)), int(time.time())
+            )
+            changes["quotas"] = quotas | ended
         changes.setdefault("revoked", tuple(dict.fromkeys([*self.roster.revoked, *shut_out])))
         servers = self._with_closed(servers or self.roster.servers)
         roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)

@@ -47,6 +47,12 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
         """The lists of the member's aliases and trashes follow from it."""
         return tagged_hash("lists", self.secret + self.lists_seed) if self.lists_seed else self.secret
 
+    @property
+    def former_lists_secrets(self) -> tuple[bytes, ...]:
+        """Those that the member may have had before, newest first."""
+        seeds = [seed for seed in (*reversed(self.former_seeds), b"") if self.lists_seed not in (seed, b"")]
+        return tuple(msgspec.structs.replace(self, lists_seed=seed).lists_secret for seed in seeds)
+
     def identity(self) -> Identity:
         device = Signer(self.device_seed) if self.device_seed else None
         own = Signer(tagged_hash("own-key", self.secret)) if self.secret else None

@@ -129,6 +129,7 @@ class Revision(_Twin[revision.Revision]):
         super().__init__(thread, twin)
         self.version, self.time, self.size = twin.version, twin.time, twin.size
         self.author, self.authors, self.doubt = twin.author, twin.authors, twin.doubt
+        self.held_until = twin.held_until
 
 
 def _history(self: _Twin[H]) -> list[Revision]:

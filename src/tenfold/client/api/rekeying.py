@@ -3,7 +3,7 @@
 The list of a member's aliases, which leads to all the rest, follows from a secret that the thief has. So it moves to a
 key that also depends on the member's new device key. The keeper knows that one, but not the secret.
 
-1. The aliases are copied to the new list.
+1. The aliases are copied to the new list. If the thief has deleted or spoilt the old one, its last held version counts.
 2. The old list is deleted, on the very version that was copied.
 3. Each device that has the new key finds its list gone, and goes over to the new one. No other message is needed, so
    nothing is lost wherever this is cut off.
@@ -22,9 +22,12 @@ from msgspec.structs import replace
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
+from tenfold.client.history.names import Names
+from tenfold.client.history.roots import aside_name
 from tenfold.config.device import load_device
 from tenfold.config.keys import KEYS_FILE, Keys
 from tenfold.config.private import remove_durably
@@ -78,11 +81,17 @@ async def follow_aliases(home: Path) -> None:
             with suppress(DeletedError):
                 await grid.aliases.directory.file.stat()
                 return
-            for seed in keys.device_seed, *reversed(keys.former_seeds):
-                moved = replace(keys, lists_seed=seed)
-                with suppress(NotFoundError):
-                    await Aliases(grid, moved.lists_secret).directory.file.stat()
-                    return write_record(home / KEYS_FILE, moved)
+            if moved := await _with_living_list(grid, keys):
+                write_record(home / KEYS_FILE, moved)
+
+
+async def _with_living_list(grid: Grid, keys: Keys) -> Keys | None:
+    for seed in keys.device_seed, *reversed(keys.former_seeds):
+        moved = replace(keys, lists_seed=seed)
+        with suppress(NotFoundError):
+            await Aliases(grid, moved.lists_secret).directory.file.stat()
+            return moved
+    return None
 
 
 async def note_former_key(home: Path, former: Keys) -> None:
@@ -107,7 +116,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
     if device.keys.lists_seed != device.keys.device_seed:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
-            await _move_list(grid.aliases, Aliases(grid, moved.lists_secret))
+            await _move_list(grid, moved)
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
         entries, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
@@ -206,17 +215,44 @@ async def _why_left(grid: Grid, place: str, cap: Cap) -> str | None:
     return f"{place} may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
 
 
-async def _move_list(old: Aliases, new: Aliases) -> None:
+async def _held_if_spoilt(grid: Grid, keys: Keys) -> list[Entry] | None:
+    """The aliases in the newest version of the list that can be read, unless that is the current one.
+
+    After a succession, a list that was deleted long ago may have moved to a key of the former keeper's instead.
+    """
+    directory, names = grid.aliases.directory, Names(grid)
+    try:
+        await directory.entries()
+    except (DeletedError, MalformedDirectoryError, RefusedError) as error:
+        versions = await directory.file.past._replace(with_held=True).own()
+        may_have_moved = grid.peers.groups.roster.term and not versions[1:]
+        if isinstance(error, DeletedError) and (may_have_moved or await _with_living_list(grid, keys)):
+            return None
+        for version in [one for one in reversed(versions) if one.has_content]:
+            with suppress(MalformedDirectoryError, RefusedError):
+                return await names.entries_in(version, version.time_us)
+        return []
+    except NotFoundError:
+        return None
+    return None
+
+
+async def _move_list(grid: Grid, keys: Keys) -> None:
     async def copy(entries: list[Entry], rows: Rows) -> None:
         """It replaces nothing: another device may have done all this, and put a fresh cap there."""
         for entry in entries:
             if not (there := await rows.get(entry.name)):
                 await rows.set(entry.name, entry)
             elif entry.cap and (there.cap, there.next_cap) != (entry.cap, entry.next_cap):
-                name = f"{entry.name[:40]}-{entry.cap.index[:4].hex()}"
-                await rows.set(name, entry.but(name=name))
+                await rows.set(name := aside_name(entry), entry.but(name=name))
 
+    old, new = grid.aliases, Aliases(grid, keys.lists_secret)
     for _ in range(_ATTEMPTS):
+        if (held := await _held_if_spoilt(grid, keys)) is not None:
+            await new.make()
+            await new.directory.edit(partial(copy, held))
+            await grid.file(old.directory.cap).delete(missing_ok=True, itself=True)
+            return
         if not await old.all():  # That refuses a list which has moved already.
             await old.make()
         await new.make()

@@ -48,7 +48,8 @@ class FormerKeysError(RefusedError):
         listed = ", ".join(map(repr, self.paths[:_NAMES_SHOWN])) + f" and {more} more" * (more > 0)
         super().__init__(
             f"through its history, {label!r} would also open what was {listed} there and now lives elsewhere; first run"
-            " 'tenfold history --forget-moved' on it or on its link that leads there, or 'tenfold unshare' on those"
+            " 'tenfold history --forget-moved' on it or on its link that leads there, or 'tenfold unshare' on those."
+            " For eight days after a midnight at which they were there, only 'unshare' helps"
         )
 
 
@@ -121,7 +122,7 @@ async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool)
 async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
     (keeper, path), found = place, dict[Cap, str]()
     with suppress(NotFoundError), vouched():
-        past = session.file(keeper).past._replace(with_expired=True)
+        past = session.file(keeper).past._replace(with_expired=True, with_held=True)
         if not keeper.directory:
             return [Former(cap, path, keeper) for cap in await past.replaced()]
         versions = [one for one in await past.own() if one.has_content and not one.is_gone]

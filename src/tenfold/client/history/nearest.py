@@ -2,14 +2,16 @@
 
 Each doubt says where it may end, before and after. A search leaps past all the doubts at one time, and asks again
 there, since other files may then be in doubt. So a time is named only after it has been tried.
+The last midnight is tried too, since its versions are held even if all that could lead there has been erased.
 """
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 
 from tenfold.base.times import date_of, show_time
+from tenfold.client.history.held import safe_midnight_us
 from tenfold.client.history.revision import Doubt, NoSuchVersionError, Revision, UnlistedError, log
-from tenfold.errors import BadInputError, UnavailableError
+from tenfold.errors import TenfoldError
 
 Doubts = Callable[[int], Awaitable[list[Doubt]]]
 """All that there are at a time."""
@@ -19,12 +21,15 @@ _MAX_LEAPS = 12
 
 async def exact_times(doubts_at: Doubts, time_us: int) -> list[int]:
     """One before and one after, if it finds them."""
-    found = []
-    for is_later in False, True:
-        with suppress(BadInputError, UnavailableError):
-            if (exact_us := await _search(doubts_at, time_us, is_later=is_later)) is not None:
-                found.append(exact_us)
-    return found
+    before_us = after_us = None
+    with suppress(TenfoldError):
+        before_us = await _search(doubts_at, time_us, is_later=False)
+    with suppress(TenfoldError):
+        after_us = await _search(doubts_at, time_us, is_later=True)
+    with suppress(TenfoldError):
+        if (before_us or 0) < (midnight_us := safe_midnight_us(time_us)) and not await doubts_at(midnight_us):
+            before_us = midnight_us
+    return list(filter(None, [before_us, after_us]))
 
 
 def shown(time_us: int) -> str:
@@ -74,7 +79,7 @@ async def _rounded(doubts_at: Doubts, time_us: int, *, is_later: bool) -> int:
     """To a second or a millisecond, if that is exact too."""
     for step_us in 10**6, 10**3:
         round_us = time_us + -time_us % step_us if is_later else time_us - time_us % step_us
-        with suppress(BadInputError, UnavailableError):
+        with suppress(TenfoldError):
             if round_us == time_us or not await doubts_at(round_us):
                 return round_us
     return time_us

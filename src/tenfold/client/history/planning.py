@@ -36,7 +36,7 @@ from tenfold.client.directory.trash.restoring import is_gone
 from tenfold.client.directory.trash.trashed import How
 from tenfold.client.directory.trees.walking import Item, Place, Walk
 from tenfold.client.directory.unshare import ancestry
-from tenfold.client.history.names import Names, is_same
+from tenfold.client.history.names import Names, existing_trail, has_ended, is_same
 from tenfold.client.history.reverting import reads_same
 from tenfold.client.history.revision import Doubt, NoSuchVersionError, Revision, UnlistedError
 from tenfold.client.read.snapshot import Snapshot
@@ -97,7 +97,7 @@ class Old:
     """The content that a file is to get, if any."""
     match: Item | None = None
     cap: Cap | None = None
-    """Of the file or directory that stands for it now."""
+    """Of the file or directory that stands for it now. The top has it from the start, unless it has yet to be made."""
     is_placed: bool = False
     leads_to: "Old | None" = None
     """For a link to something of the old tree that has new caps."""
@@ -169,7 +169,6 @@ class Plan:
         self.seen_in: dict[tuple[Cap, str], set[Saved]] = {}
         """What is in each thing that is to go to the trash."""
         self.needs_partial = False
-        top.cap = top.entry.write_cap
 
     async def make(self) -> None:
         await self._read_tree()
@@ -180,10 +179,11 @@ class Plan:
             await each(list(self.added()), self._spare_if_older, AT_ONCE)
         self._note_shares()
         await each([old for _, old in self.top.under() if old.revision], self._check, AT_ONCE)
-        for parent, old in self.top.under():  # The share's readers may have kept its key.
+        for parent, old in self.top.under():  # A share's readers may have kept its key, and must get no fresh one.
             if old.match and old.match.place.directory != parent.cap:
                 old.is_placed = False
-                if old.leaves_share and old.entry.counted and _gains(old):
+                was_unshared = old.enters_share and not old.problem and old.entry.mark in old.match.entry.was
+                if old.entry.counted and (was_unshared or (old.leaves_share and _gains(old))):
                     self._unmatch(old)
                     if old.revision:
                         await self._check(old)
@@ -220,7 +220,7 @@ class Plan:
                 old.children, old.doubt = [Old(old.path / one.name, one) for one in entries], doubt or old.doubt
         except (NoSuchVersionError, UnavailableError) as error:
             if isinstance(error, DeletedError) and old is not self.top:
-                now = await old.path.find()
+                now = await _now_at(old.path)
                 is_unshared = now and entry.mark in now.was
                 why = "its earlier versions were erased" if is_unshared else "it has been deleted for good"
                 self._give_up(old, UnlistedError(why))
@@ -235,14 +235,14 @@ class Plan:
                 for name in (old.entry.name + ending for ending in (*databases.LOGS, databases.LOG_INDEX)):
                     self._beside.add(fold(name))
                     entry = None if self._terms.version else await self._names.entry(parent.entry, name, self._time_us)
-                    if not (entry or self._terms.version or had_name) and (now := await (parent.path / name).find()):
+                    if not (entry or self._terms.version or had_name) and (now := await _now_at(parent.path / name)):
                         entry = now if now.counted and await self._names.existed(now.write_cap, self._time_us) else None
                     if entry:
                         parent.children.append(Old(parent.path / name, entry))
                         await self._read(parent.children[-1])
 
     async def _is_database_now(self, old: Old) -> bool:
-        now = await old.path.find()
+        now = await _now_at(old.path)
         return await was_or_is_database(self._session, None, now.cap if now and now.kind is Kind.FILE else None)
 
     async def _sort_logs(self, step: tuple[Old, Old]) -> None:
@@ -295,7 +295,9 @@ class Plan:
                     return True
             return False
 
-        top = Place.of(self.top.entry.write_cap)
+        if not self.top.cap:
+            return []
+        top = Place.of(self.top.cap.write_cap())
         if any(await each({item.holder: None for item in (await self.walk.through([top])).items}, settle, AT_ONCE)):
             self.walk = await Walk(self._session).through([top])
         return [item for item in self.walk.items if item.how is not How.CLOSED]
@@ -321,7 +323,7 @@ class Plan:
                         continue
                     if (own_key and item.entry.cap != old.entry.cap) or (own_place and item is not here):
                         continue
-                    if item.label and await is_gone(self._session, item):
+                    if (item.label and await is_gone(self._session, item)) or await self._is_dangling(old, item.entry):
                         continue
                     is_editors = item.entry.cap != old.entry.cap and old.entry.mark not in item.entry.was
                     # A copy in its place comes before a moved original. An editor's file must get no further names.
@@ -341,7 +343,7 @@ class Plan:
         for parent, old in self.top.under():  # These only stay, and nothing is saved to them in another's stead.
             here = self._items.get(spot := (parent.cap, fold(old.entry.name)))
             stays = here and (old.only or old.problem) and here.entry.kind is old.entry.kind
-            if here and stays and not old.match and spot not in self.matched:
+            if here and stays and not (old.match or spot in self.matched or await self._is_dangling(old, here.entry)):
                 self.take(old, here)
             if old.only:
                 if old.match and old.match.entry.may_be_known:
@@ -370,16 +372,20 @@ class Plan:
             return
         if spot_of(here) in self.matched or (link.match and not link.match.removed_us):
             return
-        if (isinstance(here.entry.cap, WriteCap) and here.entry.cap.read_cap() == old) or await self._has_ended(old):
+        if (isinstance(here.entry.cap, WriteCap) and here.entry.cap.read_cap() == old) or await has_ended(
+            self._session, old
+        ):
             self._unmatch(link)
             link.entry = here.entry
             self.take(link, here)
 
-    async def _has_ended(self, cap: Cap) -> bool:
-        with suppress(DeletedError):
-            await self._session.file(cap).stat()
+    async def _is_dangling(self, old: Old, now: Entry) -> bool:
+        """Whether the name's file was deleted by its cap. If the old version is held, a copy then gets the name."""
+        if old.problem or not (now.cap and now.counted):
             return False
-        return True
+        if now.cap == old.entry.cap and not (old.only or self._terms.version):
+            return await self._names.has_ended(now.cap, self._time_us)
+        return await has_ended(self._session, now.cap)
 
     def _note_shares(self) -> None:
         """Of each match, whether its way back changes who can read it."""
@@ -553,6 +559,10 @@ class Plan:
             stamps = await stamps_under(self._session, item.entry)
             return {(entry.mark, stamp.size, stamp.saved_ns) for stamp, entry in stamps.items()}
         return {(item.entry.mark, -1, -1)}
+
+
+async def _now_at(path: "GridPath") -> Entry | None:
+    return next(iter((await existing_trail(path))[len(path.names) :]), None)
 
 
 def spot_of(item: Item) -> tuple[Cap, str]:

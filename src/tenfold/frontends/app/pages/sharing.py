@@ -11,6 +11,7 @@ from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
+from tenfold.client.history.erasing import still_held
 from tenfold.client.history.former_keys import FormerKeysError
 from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
@@ -95,12 +96,13 @@ async def unshare(visit: Visit) -> web.Response:
         return visit.page("unshare", place=visit.place, links=error.paths)
     if is_inside_share:  # The client's warning follows, and says of which.
         return visit.go("sharing", f"The old codes for “{name_of(visit.place)}” itself have stopped working.")
-    return visit.go("sharing", f"“{name_of(visit.place)}” is no longer shared. Its old codes have stopped working.")
+    notice = f"“{name_of(visit.place)}” is no longer shared. Its old codes have stopped working."
+    return visit.go("sharing", f"{notice} {still_held(visit.grid.peers)}")
 
 
 @pages("POST", "add-share")
 async def add(visit: Visit) -> web.Response:
-    place = visit.place / visit.new_name()
+    place = visit.place / visit.chosen_name()
     try:
         cap = parse_cap(visit["code"])
     except BadInputError:

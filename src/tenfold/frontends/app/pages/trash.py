@@ -8,6 +8,7 @@ from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trash.listing import Trashed
 from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.history.erasing import still_held
 from tenfold.config.units import show_size
 from tenfold.errors import ConflictError
 from tenfold.frontends.app.rendering import link, mark_of, marked, name_of
@@ -82,7 +83,8 @@ async def ask_to_empty(visit: Visit) -> web.Response:
     return visit.page(
         "ask",
         question=f"Empty the trash of “{name_of(place)}”?",
-        effect=f"All that it has, {show_size(sum(one.size for one in found))}, is deleted for good, for everyone.",
+        effect=f"All that it has, {show_size(sum(one.size for one in found))}, is deleted for good, for everyone."
+        f" {still_held(visit.grid.peers)}",
         answer="Delete it for good",
         action=link("empty-trash", at=place, seen=mark_of(found)),
         back=link("trash", at=place),

@@ -1,0 +1,107 @@
+"""A thief with a member's device erases files that are two days old. All come back, on real servers."""
+
+import json
+import shutil
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from tenfold import connect_blocking
+from tenfold.format.caps import WriteCap
+from tests.live_grid import tenfold
+from tests.operations.test_cooperative import Member, coop, publish
+from tests.operations.test_stolen_devices import thief_of
+
+TWO_DAYS_AGO = """
+import time
+time.time_ns = lambda now_ns=time.time_ns: now_ns() - 2 * 86400 * 10**9
+time.time = lambda: time.time_ns() / 10**9
+"""
+PAPERS = {f"papers/p{number}": f"paper {number}" * 500 for number in range(12)}
+ACCOUNTS = {f"accounts/a{number}": f"account {number}" for number in range(12)}
+
+
+def written(folder, files):
+    for path, text in files.items():
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).write_text(text)
+    return f"{folder}/."
+
+
+def copied(member, folder):
+    folder.mkdir()
+    member("cp", "-r", "home:", folder)
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {"/".join(path.parts[-2:]): path.read_text() for path in files}
+
+
+@pytest.fixture
+def household(make_grid, tmp_path, monkeypatch):
+    """A member with a laptop, and a colleague who has shared a directory with them."""
+    with monkeypatch.context() as patch:
+        written(clock := tmp_path / "clock", {"sitecustomize.py": TWO_DAYS_AGO})
+        patch.setenv("PYTHONPATH", str(clock))
+        grid = make_grid()
+        zoe, bo = Member(grid, "zoe", "1 MB"), Member(grid, "bo")
+        zoe("cp", "-r", written(tmp_path / "zoes", PAPERS), "home:")
+        bo("cp", "-r", written(tmp_path / "bos", ACCOUNTS), "home:")
+        zoe("alias", "add", "accounts", bo("cap", "write", "home:accounts").text)
+    grid.stop()
+    grid.start(*range(10))
+    return grid, zoe, bo, shutil.copytree(zoe.home, tmp_path / "laptop")
+
+
+def overwrite(thief, laptop, tmp_path):
+    thief("cp", "-r", written(tmp_path / "junk", dict.fromkeys(PAPERS, "junk")), "home:")
+    thief("cp", "-r", written(tmp_path / "more", {path.partition("/")[2]: "junk" for path in ACCOUNTS}), "accounts:")
+    forget(thief)
+
+
+def remove(thief, laptop, tmp_path):
+    assert b"The last copy goes on" in thief("rm", "-r", "--final", "home:papers").stderr
+    thief("rm", "--final", *(path.replace("/", ":") for path in ACCOUNTS))
+    forget(thief)
+
+
+def forget(thief):
+    for top in "home:", "accounts:":
+        for command in ("trash", "empty", top), ("history", top, "--forget"):
+            assert b"The last copy goes on" in thief(*command).stderr
+
+
+def delete_home_and_the_aliases(thief, laptop, tmp_path):
+    remove(thief, laptop, tmp_path)
+    with connect_blocking(laptop) as grid:
+        for cap in grid.aliases.get("home"), grid.twin.aliases.directory.cap:
+            grid.thread.run(grid.twin.file(cap).delete)
+
+
+def spoil_the_aliases_and_fill_the_quota(thief, laptop, tmp_path):
+    overwrite(thief, laptop, tmp_path)
+    while not thief("put", "-", stdin=b"x" * 100_000, code=None).returncode:
+        pass
+    with connect_blocking(laptop) as grid:
+        file = grid.twin.file(WriteCap(grid.twin.aliases.directory.cap.body))
+        grid.thread.run(lambda: file.replace(b"no directory"))
+
+
+@pytest.mark.parametrize(
+    "theft", [overwrite, remove, delete_home_and_the_aliases, spoil_the_aliases_and_fill_the_quota]
+)
+def test_every_file_of_the_member_and_of_a_colleague_comes_back(household, tmp_path, theft):
+    grid, zoe, bo, laptop = household
+    assert json.loads(zoe("usage", "--json").text)["held_bytes"] == 0
+    before = datetime.now(UTC).isoformat()
+    time.sleep(2)  # Holders date the end of a version to the second.
+    theft(lambda *arguments, **options: tenfold(*arguments, "--home", laptop, **options), laptop, tmp_path)
+    accomplice = thief_of(grid, laptop)
+
+    code = coop(grid, "rekey", "zoe").text
+    publish(grid)
+    assert b"accounts: is another member's" in zoe("rekey", code, "--unshare", code=4).stderr
+    assert json.loads(zoe("usage", "--json").text)["held_bytes"] > 0
+    for member, files in (zoe, PAPERS), (bo, ACCOUNTS):
+        member("restore", "home:", "--at", before)
+        assert copied(member, tmp_path / f"back-{member.home.name}") == files
+    assert accomplice("ls", "home:", code=None).returncode
