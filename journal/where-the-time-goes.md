@@ -5,3 +5,81 @@
 Earlier runs at full size gave a save's median and p99, but not what it waited for. One machine cannot say: 1,000 servers at the peak need over 100 cores, and their devices 40.
 **At the peak, at twice the peak and in a storm, how far is a save from two bare round trips, and what do the slowest wait for?**
 The servers took up to 211 cores in those runs, before the network's share. So this needs the same 36 machines for servers and 16 for devices.
+
+## The run
+
+At `4420e123`, which has no speed work beyond 0.7.0's. 1,000 servers ran on 36 virtual machines of eight cores, and 2,000 devices in 112 processes on 16 more, with 50,000 files and
+[the usual load](../docs/scale.md#the-load). 36% of the servers were 28 ms away, 33% 50, 25% 100 and 6% 250, and lost 0.4, 0.8, 1.4 and 2% of what they sent. The disks were not hard disks, and each server had 500 shares.
+The commands were `double --pace 0.7` and then `peak --load 0.33 --pace 0.6`, with [`TENFOLD_TRACE`](../docs/scale.md#where-the-time-goes) set. Each ran once. The machines were held for 13 minutes.
+
+**The hosts were starved.** They withheld a fifth of the servers' processor time, and 49 to 60% on six machines. The [last run](a-thousand-servers.md) lost 2 to 20%, and its saves took 218 / 743 ms at the peak.
+So this run shows how the grid behaves with weak servers among strong ones. It cannot show whether the code has become slower. The third of the peak was added to see a grid that is not saturated.
+The storm was left out, since its figures would have said more about the hosts. The checker found no wrong answer, and all 50,000 files were read whole after each part.
+
+## The table
+
+Times are in ms. Three numbers are the median, p90 and p99, and a dash lies among the failures.
+
+| | A third of the peak | The peak: 3,000 saves/s | Twice the peak |
+|---|---|---|---|
+| **A save** | **299 / 634 / 1,319** | **673 / 5,383 / 65,258** | **2,297 / 19,117 / –** |
+| Saves that failed | 0 of 35,845 | 0.8% of 126,338 | 4.5% of 125,773 |
+| **The limit:** two round trips to the seventh nearest holder | 168 / 218 / 510 | 209 / 357 / 520 | 209 / 364 / 520 |
+| A save over the limit, at the median; at p99 | 1.8; 2.6 | 3.2; 125 | 11; – |
+| **Phases** | | | |
+| Until the version leaves | 68 / 213 / 510 | 159 / 2,913 / 26,244 | 1,020 / 13,385 / 30,749 |
+| The write: half of the holders have answered | 60 / 120 / 271 | 111 / 255 / 871 | 144 / 343 / 1,104 |
+| Seven have, which ends the round | 107 / 197 / 394 | 149 / 410 / 1,195 | 240 / 610 / 1,776 |
+| Nine have | 159 / 357 / 924 | 330 / 1,061 / 2,972 | 510 / 1,673 / 5,383 |
+| The last has | 265 / 660 / 1,400 | 673 / 2,165 / 8,831 | 1,040 / 3,921 / 15,375 |
+| The notice: half | 61 / 123 / 311 | 113 / 260 / 820 | 159 / 357 / 1,243 |
+| Seven | 109 / 236 / 510 | 165 / 500 / 1,486 | 282 / 773 / 2,639 |
+| Nine | 182 / 490 / 1,294 | 427 / 1,707 / 5,943 | 728 / 2,800 / 13,385 |
+| The last | 287 / 924 / 1,885 | 1,020 / 4,504 / 28,975 | 1,516 / 7,999 / 21,529 |
+| After the seventh notice: the council's poll | 1 / 79 / 175 | 15 / 255 / 1,346 | 54 / 402 / 1,268 |
+| **The mean wait of saves under 700 ms; of the others** | 92%; 8% of saves | 53%; 47% | 16%; 84% |
+| On the line, at the limit | 159; 274 | 185; 226 | 186; 220 |
+| A claim first, which is a third round | 47; 167 | 38; 343 | 22; 622 |
+| Fetching the chunk, sealing, and waiting to be let in | 24; 41 | 39; 444 | 53; 1,010 |
+| Behind an earlier save of the file | 7; 75 | 9; 1,975 | 10; 2,483 |
+| After a lost race | 1; 20 | 1; 297 | 1; 230 |
+| Both rounds: servers and queues | 37; 230 | 73; 643 | 106; 569 |
+| Both rounds: a request was repeated | 8; 110 | 27; 312 | 50; 244 |
+| The poll | 20; 46 | 30; 195 | 37; 177 |
+| The device's process was late | 6; 16 | 14; 194 | 32; 204 |
+| **A write in a server** | | | |
+| Queued for the processor | 0.2 / 5 / 89 | 1 / 31 / 410 | 2 / 78 / 622 |
+| Checking it | 0.8 / 1.7 / 23 | 0.8 / 2.9 / 37 | 0.8 / 4.4 / 35 |
+| Waiting for the sync | 1.7 / 60 / 531 | 9 / 357 / 1,641 | 25 / 531 / 2,692 |
+| A notice, waiting for its two syncs | 3.7 / 101 / 837 | 16 / 673 / 4,080 | 40 / 888 / 4,504 |
+| **The servers' 288 cores** | | | |
+| Computing; in the kernel; withheld; idle | 62; 34; 52; 140 | 110; 49; 57; 69 | 158; 54; 41; 34 |
+| Of those, the servers' own processes | 80 | 142 | 188 |
+| The devices' processes | 30 | 62 | 81 |
+
+**How it was counted.** The limit takes, for each round of each save, the quickest round trip that the device has seen to each holder, and the seventh of those. It leaves out two syncs, of about 1.7 ms each here, and sending,
+which takes no measurable time on these uncapped lines. A link that has only ever met a busy server overstates it, which is why it grows with the load. Devices timed every save, and servers one request in ten.
+The rows of phases count only saves that were confirmed, and holders that answered. The wait for a sync includes the wait for a processor to finish it. The network's tunnel and the tracing use some of the cores.
+
+## Why the last were last
+
+- **Slower machines.** At a third of the peak, the three most starved machines answered 89 to 91% of writes over 40 ms late, and the median machine 5%. The seventh answer usually avoids them,
+  so the long tail from the ninth holder to the last, about 100 ms, costs a save nothing. But a slow holder makes the seventh answer come from a farther one.
+- **Far holders.** At that load a third of the saves over 700 ms had no part larger than the limit itself, which for slow saves averaged 274 ms. Only placement could change that part.
+- **A third round.** Nearly two saves in five began with a claim, and it led for a fifth of the slow ones. A device here opens each file once and seldom saves it twice in the run, which is probably why this is more than the field's 12%.
+- **Waiting for others.** From the peak on, most of a slow save's time passes before its version leaves: behind earlier saves of its file, or fetching and waiting to be let in.
+  At p99 the rounds themselves grow threefold, while a save grows fiftyfold. A quarter of the cores were idle meanwhile. Nine in ten failures said "overloaded".
+  The likely cause is that files with four holders on weak machines queue without bound. The trace does not name each save's holders, so that is inferred.
+
+## What to do, in order
+
+1. **The grid mostly waits, so coordination comes first.** A few weak servers must cost their files a bounded delay. Today they take the p99 from under three times the limit to over a hundred times, with processors to spare elsewhere.
+2. **A notice waits about twice as long for disks as a write does,** since it syncs the log and then the key folder. One sync for each round would remove that.
+3. **In the calm, further rounds** are most of an ordinary save's excess over the limit: the claim 47 ms, the fetch 24 and the poll 20, of 149.
+4. **Work that does not grow with the load is large.** A third of the peak took 80 cores and the peak 142, so about 50 do not depend on it. Part of that may have been repair, of what the overload had left.
+
+## The field
+
+An earlier trace of 0.7.0 has the same questions for 15 servers on modelled home lines and hard disks, over 12,000 saves. A save took 214 / 412 ms, and bare servers that make the same rounds 167 to 195 / 315 to 339.
+A disk was 73% busy: 43 points flushing, 19 reading and 10 writing. A write took 1 ms to check and 20 to be answered, of which its own sync was 9. Of the slowest 1%, 27% had raced with their device's second process,
+13% with another household, 20% were behind a large save and 17% needed a claim. With key folders on the data's disk, a save took 260 / 508 ms.
