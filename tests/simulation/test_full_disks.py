@@ -67,10 +67,10 @@ async def test_disks_that_refuse_growth_take_overwrites_at_once(world):
 
 @contextmanager
 def without_room_for_shares(servers):
-    def save(real_save, index, state, delta=None):
+    def save(real_save, index, state, delta=None, **options):
         if delta:
             raise DiskFullError("the disk is full")
-        real_save(index, state)
+        real_save(index, state, **options)
 
     with ExitStack() as patches:
         for store in (server.server.store for server in servers):
