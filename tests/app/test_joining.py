@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from tenfold.client.api.grid import connect
-from tenfold.client.api.joining import join
+from tenfold.client.api.joining import begin_as_member, join
 from tenfold.config.invitations import Invitation
 from tenfold.errors import TenfoldError
 from tenfold.format.deed import Role
@@ -38,6 +38,14 @@ async def test_of_two_devices_that_join_with_one_invitation_at_once_only_one_bec
     outcomes = await asyncio.gather(*map(finish, homes))
     assert sorted(outcomes) == [False, True] and [await finish(home) for home in homes] == outcomes
     assert await finish(homes[outcomes.index(False)], anew=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the app makes a claim before its first saves")
+async def test_of_two_commands_that_join_with_one_invitation_at_once_only_one_succeeds(shared_grid, tmp_path):
+    invitation, homes = Invitation.parse(invite(shared_grid), Role.MEMBER), [tmp_path / "desk", tmp_path / "laptop"]
+    for home in homes:
+        await join(home, invitation)
+    assert not all([await begin_as_member(home) for home in homes])
 
 
 def test_a_joining_that_fails_advises_no_command(make_grid, computer):
