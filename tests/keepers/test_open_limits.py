@@ -83,13 +83,15 @@ async def test_two_members_who_keep_four_servers_busy_do_not_hold_up_a_third(wor
 async def test_a_server_that_codes_its_share_from_three_others_fails_audits(world):
     async def fetch(peer, asked):
         found = [(at, await cheat.peers.ask(holders[at].key, replace(asked, share=at), 5)) for at in (1, 2, 3)]
-        records = chunks.encode(decoded([(at, reply.records) for at, reply in found]))[0]
+        records = chunks.records(chunks.encode(decoded([(at, reply.records) for at, reply in found])), 0)
         return Records(asked.first, records, found[0][1].proof)
 
     holders = world.holders(await world.device().create(world.random.randbytes(50_000)))
     await asyncio.sleep(30)
     (cheat := holders[0].server).handle(Fetch, fetch)
     await audit(world, 20)
+    if any(one.server.audits.auditor._debts for one in holders):
+        pytest.fail("its proofs were not even taken")
     assert accused(world) == {holders[0]}
 
 

@@ -6,7 +6,7 @@ from model import holding
 from tenfold.protocol.file import vouching
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, Nights
 
-LATE_SEEDS = {"any-number": 8, "compare-unsettled": 36, "marked": 50, "ask-again": 56}
+LATE_SEEDS = {"passed-day": 7, "compare-unsettled": 36, "marked": 50}
 """They are tried first, to save time."""
 NOON_S = 100 * DAY_S + DAY_S // 2
 
@@ -32,6 +32,13 @@ def test_a_version_that_is_held_for_no_midnight_is_passed_on_too():
     assert vouching.to_adopt(vouching.vouched([own] * 4), NOON_S) == own
     assert vouching.falls_short(NO_NIGHTS, vouching.owed(own, [own] * 3, 0), NOON_S)
     assert not vouching.falls_short(own, vouching.owed(own, [own] * 3, 0), NOON_S)
+
+
+def test_around_midnight_only_the_saved_one_of_the_versions_that_others_still_have_is_adopted():
+    for now_s in 101 * DAY_S - 1800, 101 * DAY_S + 1800:
+        assert vouching.to_adopt(vouching.since(100), now_s) == NO_NIGHTS
+        assert vouching.to_adopt(vouching.since(100), now_s, is_saved=True) == Nights(101, 101)
+        assert vouching.to_adopt(Nights(101, 101), now_s) == Nights(101, 101)
 
 
 def test_nothing_is_owed_of_a_copy_that_came_today_or_of_a_hold_that_has_ended():

@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold.admin import holdups
 from tenfold.admin.overview import state_of
@@ -15,9 +16,9 @@ from tenfold.server.history.space import NoRoomError, Space
 from tests.history.convergence import eventually
 from tests.repair.test_leaving import has_left, leave, publish, status
 from tests.versions.helpers import kept_bytes, later, on_device, settled
-from tests.versions.holding import set_time, today
+from tests.versions.holding import limit, set_time, today
 from tests.versions.test_handing_over import see_off
-from tests.versions.thieves import ERASURES, LIES, Thief, at_midnight, backdate, corrupt, hide
+from tests.versions.thieves import ERASURES, LIES, SPOILS, Thief, at_midnight, backdate, corrupt, hide
 
 
 async def old_file(world, grid, *, history=True):
@@ -87,6 +88,39 @@ async def test_a_hold_outlasts_the_emptying_of_every_honest_disk(world, grid, er
     await later(world, 2, reviewed=False)
     for server in honest:
         await refill(server)
+    assert await at_midnight(world, file.cap, night) == text
+
+
+@pytest.mark.parametrize("history", [True, False], ids=["with history", "from before history"])
+@pytest.mark.parametrize("is_held_too", [True, False], ids=["held too", "current"])
+@pytest.mark.parametrize("spoil", SPOILS)
+@on_device(converges=False)
+async def test_a_hold_is_repaired_although_the_next_version_cannot_be(world, grid, spoil, is_held_too, history):
+    file, text, saved = await old_file(world, grid, history=history)
+    honest, night, thief = await honest_holders(world, file, hide), today(grid), Thief(world, grid)
+    await spoil(thief, file.cap, saved)
+    assert all([(await server.state(file.cap.index)).head.sequence > saved.sequence for server in honest])
+    await later(world, 1, reviewed=False)
+    if is_held_too:
+        await thief.overwrite(file.cap, saved)
+    await settled()
+    for server in honest:
+        await refill(server)
+    assert await at_midnight(world, file.cap, night) == text
+
+
+@on_device(converges=False)
+async def test_a_full_ceiling_keeps_no_hold_from_being_repaired(world, grid):
+    await limit(world, grid, 300_000)
+    file, text, saved = await old_file(world, grid)
+    honest, night, thief = await honest_holders(world, file, hide), today(grid), Thief(world, grid)
+    for _ in range(4):
+        await thief.overwrite(file.cap, saved, size=120_000)
+        await thief.pile_up(file.cap, saved)
+        await later(world, 1, reviewed=False)
+    await limit(world, grid, 1000)
+    for server in honest:
+        await refill(server, 60)
     assert await at_midnight(world, file.cap, night) == text
 
 
@@ -214,6 +248,25 @@ async def test_a_leaver_keeps_a_hold_that_a_thief_erases_until_it(world, grid, e
         copying.lift()
     await see_off([leaver])
     assert bool(kept_bytes(heir)) == (end == "is copied")
+
+
+@on_device(servers=11, group_bits=0, converges=False)
+async def test_servers_that_have_swapped_slots_in_a_ring_get_their_own_shares_of_a_hold(world, grid):
+    file, text, saved = await old_file(world, grid, history=False)
+    await Thief(world, grid).delete(file.cap, saved)
+    await settled()
+    ring, [spare] = world.holders(file)[:4], set(world.servers) - set(world.holders(file))
+    copying = world.hold(GetKept, sources=world.servers)
+    for server in *ring, spare:
+        world.amend(servers=tuple(replace(one, retired=one.key == server.key) for one in world.roster.servers))
+        await publish(world)
+        await world.until(lambda: server not in world.holders(file), 600)  # noqa: B023
+        await settled()
+    assert world.holders(file)[:4] == [ring[-1], *ring[:-1]]
+    copying.lift()
+    await asyncio.sleep(600)
+    assert [one.server.store.archive.card(file.cap.index).share for one in world.holders(file)] == list(range(10))
+    assert await at_midnight(world, file.cap, today(grid)) == text
 
 
 @on_device(servers=14, group_bits=0, converges=False)

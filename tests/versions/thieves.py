@@ -26,6 +26,7 @@ from tenfold.protocol.file.holding import Nights
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptVersions, Listed
 from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tests.simulation.test_miscoded_versions import two_faced
 from tests.versions.holding import held_lists, today
 
 
@@ -107,6 +108,27 @@ class Thief:
         for _ in range(12):
             await self._write(*self._sign(cap, size=100), self._random.sample(range(10), 5))
 
+    async def reuse_its_chunks(self, cap, saved):
+        """Under a header that has a section on history only if the member's had none."""
+        sections = {} if saved.history else {Tag.HISTORY: History(0, 30, 0, NO_NAME).pack()}
+        header, _ = self._sign(cap, saved.size, root=saved.root, parent=saved.id, sections=sections)
+        await self._ask_all(cap.index, lambda share: Write(0, header.raw, saved.id, share, [], [], saved.root))
+        await self._announce(cap, header)
+
+    async def build_on_what_nobody_has(self, cap, saved):
+        """Holders take the change, and then lack every chunk of the saved version."""
+        base, _ = self._sign(cap)
+        header, _ = self._sign(cap, root=base.root, parent=base.id, saved=base.version)
+        await self._ask_all(cap.index, lambda at: Write(0, header.raw, base.id, at, [], [], base.root, False, base.raw))
+        await self._announce(cap, header)
+
+    async def miscode(self, cap, saved):
+        """No holder's share can be rebuilt from the others."""
+        leaf, records = two_faced(cap.read_cap().read_key, 0)
+        header, _ = self._sign(cap, CHUNK_BYTES, root=leaf)
+        await self._ask_all(cap.index, lambda at: Write(0, header.raw, None, at, [(0, records[at])], [], b""))
+        await self._announce(cap, header)
+
     async def flood(self, cap, saved):
         """With new files, which it deletes or overwrites on other days."""
         for _ in range(3):
@@ -125,6 +147,8 @@ ERASURES = [
     Thief.leave_unconfirmed,
     Thief.pile_up,
 ]
+SPOILS = [Thief.reuse_its_chunks, Thief.build_on_what_nobody_has, Thief.miscode]
+"""Each leaves a version on which the member's must not come to depend."""
 
 
 def hide(reply, day):

@@ -82,6 +82,12 @@ def has_votes(summary: bytes) -> bool:
     return bool(summary and summary[-1] & _VOTED)
 
 
+def is_settled(summary: bytes) -> bool:
+    """Whether the saved version is complete here, with nothing above or beside it."""
+    numbers = summary[DIGEST_BYTES : DIGEST_BYTES + 16]
+    return numbers[:8] == numbers[8:] and not (summary and summary[-1] & (_WANTING | _VOTED))
+
+
 def is_deleted(summary: Summary) -> bool:
     """Whether it may stand for a final deletion, which outranks any number."""
     return bool(summary.floor) and not summary.flags & _EXISTS

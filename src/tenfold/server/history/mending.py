@@ -26,7 +26,7 @@ from tenfold.protocol.file import holding, keeping
 from tenfold.protocol.file.danger import ROUTINE, SAVABLE
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.quorums import WRITE_QUORUM
-from tenfold.protocol.file.summary import Summary, has_votes, is_wanting
+from tenfold.protocol.file.summary import is_settled
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import features
 from tenfold.protocol.wire.history_messages import (
@@ -293,9 +293,8 @@ class Mender:
     async def _digests(self, group: Group) -> dict[bytes, int]:
         """With the older copies beneath an unconfirmed or lost version, which no other repair would bring."""
         found, today = await self._holds.digests(group), (self._holds.now_s() + holding.SLACK_S) // holding.DAY_S
-        async for index, packed in table.scan(self._store, group):
-            summary = Summary.unpack(packed)
-            if summary.sequence != summary.floor or is_wanting(packed) or has_votes(packed):
+        async for index, summary in table.scan(self._store, group):
+            if not is_settled(summary):
                 state = await self._store.peek(index)
                 for copy in state.copies:
                     if copy.day < today and copy.header.version < max(state.floor(), state.high):
