@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from model import copying_out as model
 from tenfold.client.directory.errors import EntryExistsError, IntoItselfError, InTrashError
 from tenfold.client.directory.removal import notices
 from tests.members.household import Household, at_each_step, cut_off
@@ -182,3 +183,8 @@ async def test_a_restore_lifts_a_notice_that_was_left_on_a_name_in_use():
         await home.do("restore team")
     assert isinstance(await home.run("put team/d/f late"), InTrashError)
     await home.do("restore team", "put team/d/f late")
+
+
+@pytest.mark.parametrize("without", ["", *model.RULES])
+def test_a_move_out_needs_each_of_its_rules_and_no_more(without):
+    assert bool(model.exhaust(without)[1]) == bool(without)

@@ -7,7 +7,6 @@ import fsspec
 import pytest
 
 from tenfold.client.directory.moves import moving
-from tenfold.errors import NotFoundError
 from tests.members.old_moves import add_second_name
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
@@ -65,6 +64,7 @@ def test_two_moves_into_each_other_through_aliases(cli, grid, root):
         grid.aliases.remove(a), grid.aliases.remove(b)
 
 
+@pytest.mark.usefixtures("plain_moves")
 def test_tidy_opens_a_ring(cli, grid, root, monkeypatch):
     async def allow(*_):
         pass
@@ -80,22 +80,33 @@ def test_tidy_opens_a_ring(cli, grid, root, monkeypatch):
     assert [path.twin.names for path, _ in root.walk()] == [(), ("b",), ("b", "a")]
 
 
-def test_a_move_out_of_a_shared_directory_says_that_unshare_is_needed(cli, grid, root):
+def test_a_move_out_of_a_shared_directory_gives_new_keys_and_no_other_move_does(cli, grid, root):
     top = root.cap()
     for path in ("team/drafts", "team/other", "private", "mine/notes"):
         (root / path).mkdir(parents=True)
     kept = (grid.path(cli("cap", "write", f"{top}/team").text.strip()) / "drafts").entry().cap
     assert not cli("mv", f"{top}/mine/notes", f"{top}/private/").stderr
     assert not cli("mv", f"{top}/team/drafts", f"{top}/team/other/").stderr
-    said = cli("mv", f"{top}/team/other/drafts", f"{top}/private/").stderr.decode()
-    assert "a cap of CAP/team may" in said and said.endswith("tenfold unshare CAP/private/drafts\n")
-    cli("unshare", f"{top}/private/drafts")
-    with pytest.raises(NotFoundError):
-        grid.path(kept).entries()
+    assert (root / "team/other/drafts").entry().cap == kept
+    assert not cli("mv", f"{top}/team/other/drafts", f"{top}/private/").stderr
+    (root / "private/drafts/secret").create(b"secret")
+    assert grid.path(kept).entries() == []
 
 
-def test_the_api_says_so_too(root, caplog):
+def test_a_member_is_told_that_the_caps_of_what_they_move_out_do_not_follow(root, caplog):
     (root / "team/drafts").mkdir(parents=True)
-    (root / "team").cap()
+    (root / "team").cap(), (root / "team/drafts").cap()
     (root / "team/drafts").rename(root / "drafts")
-    assert caplog.messages[-1].endswith("tenfold unshare CAP/drafts")
+    assert caplog.messages[-1].startswith("'drafts' has new keys")
+
+
+@pytest.mark.parametrize("front_end", ["fsspec", "webdav"])
+def test_a_front_end_copies_what_it_moves_out_of_a_share(shared_grid, root, dav, front_end):  # noqa: F811
+    (root / "team").mkdir(), (root / "team").cap()
+    kept = (root / "team/wages").create(b"blank")
+    if front_end == "fsspec":
+        fsspec.filesystem("tenfold", home=shared_grid.home).mv(f"{root.cap()}/team/wages", f"{root.cap()}/wages")
+    else:
+        assert dav("MOVE", "team/wages", Destination=dav.url + "wages").status == 201
+    (root / "wages").put(b"secret")
+    assert (kept.read(), [one.path for one in root.trash()]) == (b"blank", ["team/wages"])

@@ -4,6 +4,7 @@ import asyncio
 import pty
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
@@ -12,13 +13,14 @@ from unittest import mock
 import pytest
 
 import tenfold
+from tenfold.client.directory.errors import InTrashError
 from tenfold.client.write.announcer import Announcer
 from tenfold.format import pointer, sections
 from tenfold.format.caps import ReadCap, WriteCap
 from tenfold.protocol.wire.messages import Look
 from tests.cluster.raw import raw_member
 from tests.history.recorder import state_in
-from tests.live_grid import TENFOLD
+from tests.live_grid import TENFOLD, wait_for
 from tests.spec.validator import hash_of
 
 
@@ -335,3 +337,47 @@ def test_unshare_asks_at_a_terminal_before_it_erases_history(shared_grid, root, 
         result = subprocess.run(command, stdin=stdin, capture_output=True)
     assert (result.returncode, b"erases the earlier versions" in result.stderr) == (code, not options)
     assert len((root / "f").history()) == (2 if code else 1)
+
+
+def test_a_tree_that_is_moved_out_of_a_share_keeps_its_times_and_its_once_counts(grid, root):
+    (root / "team/d").mkdir(parents=True), (root / "team").cap()
+    (root / "team/d/large").create(large := random.Random(0).randbytes(3_000_000), mtime_ns=123_456_789)
+    (root / "team/d/ledger").create().append(b"paid", once="till:1")
+    times = {name: (root / "team" / name).info().mtime_ns for name in ("d", "d/large", "d/ledger")}
+    (root / "team/d").rename(root / "d")
+    assert {name: (root / name).info().mtime_ns for name in times} == times
+    assert (root / "d/large").open().read() == large and len((root / "d/large").history()) == 1
+    assert grid.path((root / "d/ledger").cap()).open().append(b"paid", once="till:1").repeated
+
+
+def test_a_move_out_of_a_share_loses_no_append_that_was_confirmed(shared_grid, root):
+    def append_until_refused(cap):
+        with tenfold.connect_blocking(shared_grid.home) as colleague, pytest.raises(InTrashError):
+            file = colleague.path(cap).open()
+            while True:
+                file.append(b"+")
+                confirmed.append(b"+")
+                time.sleep(0.3)
+
+    (root / "team").mkdir(), (root / "team").cap()
+    confirmed, log = [], (root / "team/log").create(b"log")
+    with ThreadPoolExecutor() as pool:
+        appending = pool.submit(append_until_refused, log.cap)
+        try:
+            wait_for(lambda: confirmed)
+            (root / "team/log").rename(root / "log")
+        except BaseException:
+            log.delete()
+            raise
+        appending.result()
+    assert (root / "log").open().read() == b"log" + b"".join(confirmed)
+
+
+def test_a_colleague_saves_nothing_into_a_share_that_its_owner_has_removed(root, cli, fails):
+    (root / "team/d").mkdir(parents=True), (root / "team/d/f").create(b"old")
+    share = (root / "team").cap()
+    (root / "team").remove(recursive=True)
+    for path in "new", "d/new", "d/f":
+        assert "in a trash" in fails(4, "put", "-", f"{share}/{path}", stdin=b"lost")
+    (root / "team").restore()
+    cli("put", "-", f"{share}/d/f", stdin=b"saved")

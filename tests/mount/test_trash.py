@@ -175,15 +175,13 @@ def test_what_is_added_to_a_working_directory_in_the_trash_does_not_expire(root,
         os.close(folder)
 
 
-@pytest.mark.parametrize("how", ["moved", "restored", "linked"])
+@pytest.mark.parametrize("how", ["moved", "restored"])
 def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
     make_tree(root)
     folder = os.open(here / "tree/sub", os.O_RDONLY)
     try:
         if how == "moved":
             (root / "tree/sub").rename(root / "sub")
-        elif how == "linked":
-            (root / "sub").link(root / "tree/sub")
         (root / "tree").remove(recursive=True)
         if how == "restored":
             (root / "tree/sub").restore()
@@ -193,13 +191,23 @@ def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
     assert (root / ("tree/sub/new" if how == "restored" else "sub/new")).find()
 
 
-def test_nor_to_a_mounts_top(root, shared_grid, start_mount, monkeypatch):
+@pytest.mark.parametrize("path", ["new", "sub/new", "sub/b"])
+def test_a_mount_whose_top_is_in_the_trash_saves_nothing_until_it_is_restored(root, shared_grid, start_mount, path):
     make_tree(root)
     mount = start_mount(shared_grid.home, str((root / "tree").cap()))
     (root / "tree").remove(recursive=True)
-    (mount / "new").write_text("text")
-    expire(root, monkeypatch)
-    assert (root / "tree/new").open().read() == b"text"
+    with pytest.raises(PermissionError):
+        (mount / path).write_text("lost")
+    (root / "tree").restore()
+    (mount / path).write_text("text")
+    assert (root / "tree" / path).open().read() == b"text"
+
+
+def test_a_directory_in_the_trash_takes_no_new_name_although_a_link_leads_to_it(root, here):
+    make_tree(root)
+    (root / "sub").link(root / "tree/sub"), (root / "tree").remove(recursive=True)
+    with pytest.raises(PermissionError):
+        (here / "sub/new").mkdir()
 
 
 def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_name(root, here, tmp_path):

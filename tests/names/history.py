@@ -32,7 +32,9 @@ LONGEST_HOLD_S = 900
 
 
 class History:
-    def __init__(self, stage, seed):
+    def __init__(self, stage, seed, *, copies=False):
+        """With `copies`, a move may leave its original in a trash, with the caps that were handed out for it."""
+        self._copies = copies
         self.faults, self.story, self.done = [], [], Counter()
         self._world, self._rng = World(seed), random.Random(seed)
         self._stage = stage(self._world)
@@ -145,7 +147,7 @@ class History:
         await asyncio.sleep(3)
         after = await self._survey(cap for one in before.found for cap in one.entry.caps)
         self.story.append(f"now: {', '.join(map(str, after.found))}; {len(after.hidden)} hidden\n")
-        judge = Judge(before, commands, after, set(), self._is_due)
+        judge = Judge(before, commands, after, set(), self._is_due, copies=self._copies)
         removed = {(one.who, line) for one in before.found if one.is_removed for line in one.lines or ()}
         removed -= {(one.who, line) for one in before.named for line in one.lines or ()}
         if not is_full:
@@ -268,7 +270,7 @@ class History:
 if __name__ == "__main__":
     stage, seeds = {"memory": InMemory, "simulated": Simulated}[sys.argv[1]], [*map(int, sys.argv[2:])]
     for seed in range(seeds[0], seeds[-1] + 1):
-        history = History(stage, seed).run()
+        history = History(stage, seed, copies=True).run()
         print(*history.story * (len(seeds) == 1), sep="\n", end="")
         for rule, what in history.faults[:3]:
             print(f"{seed}: {rule}: {what}", flush=True)

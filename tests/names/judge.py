@@ -15,7 +15,7 @@ MAKINGS = "create", "create-by-cap", "mkdir"
 
 
 class Judge:
-    def __init__(self, before, commands, after, may_expire, is_due):
+    def __init__(self, before, commands, after, may_expire, is_due, *, copies=False):
         """`may_expire` has the lines that the trash need keep no longer. With `is_due`, its entries may come back."""
         self.before, self.after, self.may_expire, self.is_due = before, after, may_expire, is_due
         self.commands = [command for command in commands if command.may_apply]
@@ -31,6 +31,7 @@ class Judge:
         self.replacements = {(old, new) for one, other in places for old in self.at[one] for new in self.at[other]}
         """Pairs of a file and one that may have taken its name."""
         self.replaced = {old for old, _ in self.replacements}
+        self.copied = self.reached_by(*MOVES) if copies else set()
         self.alive = {one.who for one in before.found if one.entry.counted}
 
     def faults(self, handed):
@@ -104,7 +105,8 @@ class Judge:
         for who, count in Counter(one.who for one in self.after.found if is_file(one)).items():
             links = sum(who in self.at[command.place] for command in self.of("ln"))
             is_copied = self.of("rm-aside") or any(one.verb == "mv-f" for one in self.all_commands)
-            if who and count > max(1, had[who]) + links and not is_copied:
+            copies = len(self.of(*MOVES)) * (who in self.copied)
+            if who and count > (max(1, had[who]) + links) * (1 + copies) and not is_copied:
                 yield "doubled", who
         counted = Counter(
             (one.entry.cap, one.entry.register and one.entry.token) for one in self.after.found if one.entry.counted

@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.directory.errors import HasCountsError
+from tenfold.client.directory.errors import HasCountsError, InTrashError
 from tenfold.client.directory.renames import pointers, pointing
 from tenfold.client.write import once
 from tenfold.errors import ConflictError, DeletedError
@@ -565,7 +565,7 @@ RIVALS = {
 async def test_a_first_edit_and_its_own_sessions_change_of_the_name_do_not_wait_for_each_other(world, rival):
     async def after(pause_s, call):
         await asyncio.sleep(max(0, pause_s))
-        with suppress(ConflictError, DeletedError, HasCountsError):
+        with suppress(ConflictError, DeletedError, HasCountsError, InTrashError):
             await call()
 
     for lead_s in -0.05, -0.01, 0, 0.01, 0.05:

@@ -277,10 +277,13 @@ def test_other_deletions_from_before_links_were_recorded_are_followed(a, root, s
     assert a.files().keys() == {"notes"} and not a.status()["kept_out"]
 
 
+@pytest.mark.usefixtures("plain_moves")
 def test_a_share_that_is_moved_out_of_a_removed_tree_is_synced_again(a, live, shared):
     work, top = shared.parent.entry().cap, shared.parent.parent.entry().cap
     shared.parent.remove(recursive=True), a.once(code=4)
-    live.cli("mv", f"{work}/ledgers", f"{top}/rescued"), a.once()
+    with tenfold.connect_blocking(live.home) as grid:
+        (grid.path(work) / "ledgers").rename(grid.path(top) / "rescued")
+    a.once()
 
 
 def test_a_notice_that_was_never_lifted_does_not_stop_the_owners_folder(b, shared, monkeypatch):

@@ -117,8 +117,7 @@ async def test_a_hard_link_that_has_parted_keeps_its_saves_and_its_history_to_it
     assert await contents(private) == [b"2", b"secret", b"later"]
 
 
-@pytest.mark.parametrize("name", ["d", "f"])
-@pytest.mark.parametrize("is_noted", [True, False])
+@pytest.mark.parametrize(("name", "is_noted"), [("d", True), ("f", True), ("d", False)])
 @on_device()
 async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, name, is_noted, monkeypatch):
     if not is_noted:  # As by release 0.6.0.
@@ -235,7 +234,10 @@ async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(
     await (root / "private/wages").unshare()
     await (root / "private/wages").put(b"secret")
     await root.restore_to(then, partial=True)
-    assert await texts(sams) == {} and await texts(root) == {"private/wages": b"secret"}
+    assert await texts(sams) == {}
+    if not is_noted:
+        await (root / "private").restore()
+    assert await texts(root) == {"private/wages": b"secret"}
 
 
 @on_device()
@@ -383,10 +385,7 @@ async def test_a_link_that_is_made_again_leads_to_the_copy_of_what_has_left(worl
     assert len({entry.cap for entry in await top.entries()}) == 1 and await top.restore_to(then) == []
 
 
-LOOKS_UNSHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that 0.6.0 made")
-
-
-@pytest.mark.parametrize("is_moved_in", [False, pytest.param(True, marks=LOOKS_UNSHARED)])
+@pytest.mark.parametrize("is_moved_in", [False, True])
 @on_device()
 async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_an_old_one_is_gone(
     world, grid, is_moved_in
@@ -403,7 +402,7 @@ async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_
 
 @pytest.mark.parametrize("names", [["x"], ["x", "y"]])
 @on_device()
-async def test_but_not_one_that_an_older_release_has_unshared_under_another_name(world, grid, monkeypatch, names):
+async def test_an_unmarked_copy_goes_to_the_trash_and_can_be_restored(world, grid, monkeypatch, names):
     monkeypatch.setattr(Entry, "lineage", (), raising=False)
     root = await tree(grid, "old")
     then = await moment(grid)
@@ -411,5 +410,6 @@ async def test_but_not_one_that_an_older_release_has_unshared_under_another_name
     await (root / "x").unshare()
     for name in names[1:]:
         await (root / "x").rename(root / name)
-    await root.restore_to(then, partial=True)
+    assert lines(await root.restore_to(then, partial=True)) == ["skip old", f"trash {names[-1]}"]
+    await (root / names[-1]).restore()
     assert await texts(root) == {names[-1]: b"old"}

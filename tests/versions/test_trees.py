@@ -70,6 +70,7 @@ async def test_edits_renames_and_removals_are_undone_under_the_same_caps_and_so_
     assert await picture(root) == bad
 
 
+@pytest.mark.usefixtures("plain_moves")
 @on_device()
 async def test_only_what_a_restore_takes_back_out_of_a_share_gets_new_caps(world, grid):
     root = await planted(grid)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tenfold.cli.asking import agrees
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.client.api.joining import begin_as_member, fetch_roster, finish_joining, join, recovery_code
@@ -120,13 +121,8 @@ async def _see_to_caps(home: Path, unshare: bool | None) -> None:
 
 
 def _wants_caps_back() -> bool:
-    """Either answer has a price, so a bare Enter is neither."""
     print(_EXPOSED, file=sys.stderr)
-    while True:
-        print("Do that now? [yes/no] ", end="", file=sys.stderr, flush=True)
-        line = sys.stdin.readline().casefold()
-        if not line or line.strip() in ("y", "yes", "n", "no"):
-            return "y" in line
+    return agrees("Do that now?")
 
 
 def _say_rekeyed(home: Path) -> None:

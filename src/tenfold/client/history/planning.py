@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import compress, product
+from itertools import product
 from typing import TYPE_CHECKING, NamedTuple
 
 from tenfold.base.times import show_time
@@ -161,8 +161,6 @@ class Plan:
         """If the path is a database's, the folded names of its logs."""
         self._entered: dict[Cap | None, Old] = {}
         """Up to release 0.5.0, a directory could get a second real name. It is read under only one."""
-        self._copies: set[tuple[Cap, str]] = set()
-        """Files that may be what 0.6.0 has made of old ones, under other names."""
         self._left_out: list[Change] = []
         self.versions: dict[Cap | None, str] = {}
         """Of the files that are to get their old content."""
@@ -334,7 +332,6 @@ class Plan:
                     if stands and (not old.entry.counted or files.setdefault(old.entry.cap, file) == file):
                         self.take(old, item)
         await self._match_unshared(unmatched)
-        await self._match_copies(unmatched)
         for _, old in list(self.top.under()):
             if old.match and (first := self._entered.get(old.entry.cap)) and not first.match:
                 first.children, old.children, self._entered[old.entry.cap] = [], first.children, old
@@ -422,46 +419,9 @@ class Plan:
             if is_free and ancestry.descends(section, item.entry.write_cap, old.entry.write_cap.index):
                 self.take(old, item)
 
-    async def _match_copies(self, items: list[Item]) -> None:
-        """A file that 0.6.0 has unshared says only that its earlier versions are erased. It may have had the name."""
-
-        async def is_copy(item: Item) -> bool:
-            with suppress(DeletedError):
-                history = (await self._session.file(item.entry.write_cap).own_header()).history
-                return bool(history and history.since) and not await self._was_added(item)
-            return False
-
-        def lost() -> list[tuple[Old, Old]]:
-            files = (step for step in self.top.under() if step[1].entry.kind is Kind.FILE)
-            return [(parent, old) for parent, old in files if old.problem and not old.match]
-
-        items = [
-            item for item in items if item.entry.counted and not (item.inside or item.entry.was or item.removed_us)
-        ]
-        items = [item for item in items if spot_of(item) not in self.matched] if lost() else []
-        for item in compress(items, await each(items, is_copy)):
-            for parent, old in lost():
-                held = await self._names.held_by(parent.entry.write_cap, old.entry.name)
-                if any(item.entry.cap in row.caps for _, row in held):
-                    self.take(old, item)
-                    break
-            else:
-                self._copies.add(spot_of(item))
-        if not lost():
-            self._copies.clear()
-
-    async def _was_added(self, item: Item) -> bool:
-        """Whether history shows that it took no other's place, as a copy does. One that has moved may have."""
-        held = [] if item.entry.serial else await self._names.held_by(item.holder, item.name)
-        with suppress(NoSuchVersionError, UnlistedError):
-            if came_us := next((at_us for at_us, row in held if row.cap == item.entry.cap), 0):
-                before, after = [(await self._names.entries(item.holder, at))[0] for at in (came_us - 1, came_us)]
-                return {row.cap for row in before} <= {row.cap for row in after} - {item.entry.cap}
-        return False
-
     def _leave_unshared(self) -> None:
         """What was moved out of a directory and then unshared must not show its new keys there."""
-        spots = {*self._copies}
+        spots = set[tuple[Cap, str]]()
         for parent, old in self.top.under():
             if (item := old.match) and old.problem and old.cap != old.entry.cap and item.place.directory != parent.cap:
                 self._unmatch(old)

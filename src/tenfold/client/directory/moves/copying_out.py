@@ -10,6 +10,7 @@ confirmed before is in the copy, and every later one is refused. Until the verdi
 mover dies. No fresh key is ever written where a cap of the share could read it.
 
 A file that has a hard link outside the tree lives on under that name, so it is copied but not closed.
+`model/copying_out.py` checks these rules.
 """
 
 import asyncio
