@@ -105,4 +105,5 @@ The simulator does not count processor time, and we have not timed real servers.
 
 - On more than ten servers the ceiling is audited, as quotas are, and saves do not wait for that. On 30 servers a burst of 20 seconds reached 2.0 quotas before it was refused.
 - Work since the last midnight has no guarantee against a key.
-- Servers estimate what a save displaces from its header until the file is settled, within a minute. Holes are not seen there. A patched client that punches holes and fills them within that minute can reach two quotas.
+- Large uploads are checked before their parts are put together, and charged after. Several that commit at the same moment can therefore pass the ceiling, as they can the quota. This is from reading the code.
+- Each refused save is settled by a save of a header, which passes the ceiling by about 2 kB on each holder.

@@ -15,7 +15,7 @@ WHOLE = 1
 AUTHOR_CHANGED = 2
 """In this version's minute, one has already been kept for a change of author."""
 UNREFUSED = 4
-"""It is no rewrite, and passes although the owner's history is full."""
+"""It is of a directory or a restore, and is not refused for the sake of guarded versions."""
 STEP = 8
 """The file is being written anew, in several saves. This one is to be kept unless the next is a further step."""
 

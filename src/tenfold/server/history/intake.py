@@ -1,7 +1,7 @@
-"""Which of the copies that a save replaces are held.
+"""Which of the copies that a save replaces stay: those that history names, and those that have seen a midnight.
 
-A save pays only for a *hold*: the replaced copy stays in its file's row, as under a pin. The log needs no word of that,
-since replaying it replaces the same copies again.
+A save pays only for a pin: the replaced copy stays in its file's row until it is put on the shelf. The log needs only
+the day of the change, since replaying it replaces the same copies again.
 
 A server that has missed some saves may not know whether they named the copy that it had. It holds such an *undecided*
 copy without listing it, until repair brings the fellow holders' lists and headers, and the kept versions after it.

@@ -330,7 +330,7 @@ class Rebuilder:
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
         rank = keeping.spared(versions, kept.newest, now_s).get(at, keeping.rank(version, next_us))
         objection = self._space.objection(header, added, rank)
-        if objection is None or at in kept.guarded(versions):
+        if objection is None or version.is_held(now_s):
             return [_Adoptee(source, version, size)]
         shortfall.declined[header.id] = objection
         return []
