@@ -96,7 +96,6 @@ async def test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses(world
     assert [one.path for one in await root.trash()] == ["draft"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its holders know whether history takes a file")
 @on_device()
 async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_takes(world, grid):
     root, _, _ = await two_days_old(world, grid, "a")
@@ -107,6 +106,24 @@ async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_ta
     with pytest.raises(RefusedError):
         await (root / "new").create(world.random.randbytes(4 * SIZE))
     assert len(await root.trash()) == 2
+
+
+@pytest.mark.parametrize("has_junk", [False, True])
+@on_device()
+async def test_at_the_ceiling_only_todays_trash_gives_way(world, grid, has_junk):
+    """The old entry has been in the trash for over a day, so its deletion would keep no history, and always pass."""
+    root, _, _ = await two_days_old(world, grid, "ab", 400_000)
+    await (root / "a").remove()
+    await later(world, 2, reviewed=False)
+    await (root / "b").put(world.random.randbytes(400_000))
+    await (root / "junk").create(world.random.randbytes(150_000), mtime_ns=1)
+    if has_junk:
+        await (root / "junk").remove()
+        await (root / "new").create(world.random.randbytes(150_000))
+    else:
+        with pytest.raises(RefusedError, match=r"history is full.*tenfold coop quota"):
+            await (root / "new").create(world.random.randbytes(150_000))
+    assert [one.path for one in await root.trash()] == ["a"]
 
 
 async def check_erased(world, grid, files):

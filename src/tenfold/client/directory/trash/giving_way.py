@@ -4,9 +4,11 @@ An entry goes whole, by one edit of its trash, so one that is restored meanwhile
 anything under it is another member's, is in use, has been saved since its removal, or is lost. One that is only out
 of reach keeps its turn, so that nothing newer goes in its stead.
 
-History guards what a file held a day ago, also if the file has been removed since. Such a file gives way only into
+A file that had its name a day ago may have been removed by ransomware. Such a file gives way only into
 history (see `into_history.py`). That takes an entry of its own, so a tree or a hard link with one is passed over.
 So is a directory that had names a day ago, even if it is empty now, since only its history leads to what they named.
+
+Servers go on holding a file from before today, so deleting it frees quota but no room under the owner's ceiling.
 """
 
 import math
@@ -26,6 +28,7 @@ from tenfold.client.history.revision import NoSuchVersionError, Revision, Unlist
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
+from tenfold.protocol.file.holding import signed_day
 from tenfold.protocol.file.keeping import CLOCK_SLACK_S, DAY_S
 
 _WEIGHED_AT_ONCE = 64
@@ -47,18 +50,28 @@ async def _had_names(versions: list[Revision], time_us: int) -> bool:
 
 class GivingWay:
     def __init__(
-        self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes], refused_bytes: float = math.inf
+        self,
+        session: Session,
+        walk: Walk,
+        member: bytes,
+        in_use: Set[bytes],
+        refused_bytes: float = math.inf,
+        *,
+        spares_held: bool = False,
     ) -> None:
         """`in_use` has indexes. A directory into which a file is being saved is in use too.
 
-        History is known to have no room for a file of `refused_bytes`.
+        History is known to have no room for a file of `refused_bytes`. If it `spares_held`, only today's files go.
         """
         self.guarded: set[Item] = set()
         """Those that may only give way into history."""
+        self.held: set[Item] = set()
+        """Those of which servers would hold something."""
         self.has_withheld = False
         """Whether something was passed over for history's sake."""
         self._unread: list[Item] = []
-        self._refused_bytes = refused_bytes
+        self._refused_bytes, self._spares_held = refused_bytes, spares_held
+        self._old: set[Cap | None] = set()
         self._session, self._walk, self._member = session, walk, member
         now_s = session.peers.host.wall_us() // 10**6
         expected = [edge for edge in walk.hidden if edge.entry.state is State.EXPECTED]
@@ -114,12 +127,19 @@ class GivingWay:
             if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
                 await each(entries, self._ask)
                 await each([one for one in items if one.label], self._check_unchanged)
+                self._check_holds(item, entries)
                 await self._check_history(item, items)
                 return entries
         except TenfoldError as error:
             if isinstance(error, UnavailableError) and not isinstance(error, NotFoundError | BygoneError):
                 self._unread.append(item)
         return []
+
+    def _check_holds(self, item: Item, entries: list[Entry]) -> None:
+        if any(entry.cap in self._old for entry in entries):
+            if self._spares_held:
+                raise _StaysError
+            self.held.add(item)
 
     async def _check_history(self, top: Item, items: list[Item]) -> None:
         if any(await each(items, self._is_guarded)):
@@ -177,5 +197,7 @@ class GivingWay:
             header = await self._session.file(entry.write_cap).own_header()
             if owner_of(header.deed).key != self._member:
                 raise _StaysError
-            size = charge_for(header)
+            size, peers = charge_for(header), self._session.peers
+            if signed_day(header) < peers.days.time_s(peers.groups.holders(header.index).servers) // DAY_S:
+                self._old.add(entry.cap)
         self._bytes.setdefault(entry.cap, size)

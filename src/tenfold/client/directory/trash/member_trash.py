@@ -13,7 +13,7 @@ from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.api.usage import used_besides
+from tenfold.client.api.usage import own_usage, used_besides
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -37,6 +37,7 @@ from tenfold.client.directory.unshare.relinking import notes_cap
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
+from tenfold.protocol.file.holding import ceiling_bytes
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
@@ -45,6 +46,11 @@ _GUARDED = (
     "Files that you had a day ago are in the trash, and cannot give way yet. If their removal was not meant, stop the"
     " program that does it and run 'tenfold restore PATH --at TIME'. Otherwise wait a day, or erase them for good with"
     " 'tenfold trash empty'"
+)
+_HELD = (
+    "The trash cannot make room, since servers hold what is deleted for eight days and your history is full. If its"
+    " removal was not meant, stop the program that does it and run 'tenfold restore PATH --at TIME'. Otherwise ask the"
+    " keeper to raise the quota with 'tenfold coop quota', or run 'tenfold trash empty' and wait until the holds end"
 )
 
 
@@ -93,7 +99,7 @@ class MemberTrash:
         """The index of the file for which that room was made."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
-        self._has_withheld: dict[bytes, bool] = {}
+        self._withheld: dict[bytes, str] = {}
         """By member, whether that search passed over what history guards."""
 
     @property
@@ -230,11 +236,12 @@ class MemberTrash:
                     if await self._free(refusal):
                         self._rooms_made, self._served = self._rooms_made + 1, refusal.index
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
-        if self._rooms_made == seen and self._has_withheld.get(refusal.owner) and _GUARDED not in str(refusal):
-            refusal.args = (f"{refusal}. {_GUARDED}",)
+        if self._rooms_made == seen and (why := self._withheld.get(refusal.owner, "")) not in str(refusal):
+            refusal.args = (f"{refusal}. {why}",)
         return self._rooms_made != seen
 
-    async def _free(self, refusal: RefusedError, refused_bytes: float = math.inf) -> bool:
+    async def _free(self, refusal: RefusedError, refused_bytes: float = math.inf, todays_bytes: int = 0) -> bool:
+        """If the owner's ceiling leaves no other way, it frees at least `todays_bytes`, and only of today's files."""
         session, reach = self._session, await self._reach()
         left = [edge for edge in half_freed(reach) if not session.chores.has(edge.holder, edge.entry.name)]
         with suppress(TenfoldError):
@@ -244,9 +251,9 @@ class MemberTrash:
         if reach.aliases is None:
             return False
         chosen: dict[Item, int] = {}
-        found_bytes, enough_bytes = 0, await self._shortage(refusal)
+        found_bytes, enough_bytes = 0, max(todays_bytes, await self._shortage(refusal))
         in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
-        giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes)
+        giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes, spares_held=bool(todays_bytes))
         unread_us = [one.mtime_ns // 1000 for one in reach.elsewhere if reach.outage and one.cap not in reach.places]
         async with aclosing(giving.oldest_first()) as entries:
             async for item, size in entries:
@@ -259,8 +266,14 @@ class MemberTrash:
                     break
             else:
                 self._too_little[refusal.owner] = self._searches, found_bytes
-                self._has_withheld[refusal.owner] = giving.has_withheld
+                self._withheld[refusal.owner] = _HELD if todays_bytes else _GUARDED * giving.has_withheld
                 return False
+        held_bytes = sum(size for item, size in chosen.items() if item in giving.held)
+        if held_bytes and refusal.owner == session.peers.key:  # Or it would give way to a save that is then refused.
+            usage = await own_usage(session.peers)
+            excess_bytes = usage.quota_bytes + enough_bytes + usage.held_bytes - ceiling_bytes(usage.quota_bytes)
+            if excess_bytes > found_bytes - held_bytes:
+                return await self._free(refusal, refused_bytes, excess_bytes)
         if guarded := [item for item in chosen if item in giving.guarded]:  # First, since they may be refused.
             await discard(session, guarded, judged_by=reach, guarded=True)
             gone = await each(guarded, partial(is_gone, session))
