@@ -16,7 +16,7 @@ from tenfold.protocol.file import accept, holding
 from tenfold.protocol.wire.history_messages import GetKeptHeaders
 from tenfold.protocol.wire.messages import Announce, Fetch, Records
 from tenfold.server.serving.bases import _empty
-from tests.versions.helpers import contents, kept_bytes, later, on_device, settled
+from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled
 from tests.versions.holding import held, held_lists, limit, reviewed, set_time, today
 from tests.versions.test_small_disks import stored_bytes
 
@@ -304,3 +304,26 @@ async def test_a_held_version_is_not_laid_on_a_copy_that_lacks_its_chunks(world,
     world.history.holdings.clear()
     await settled()
     assert await held(grid, file, today(grid)) == [text]
+
+
+@pytest.mark.parametrize("how", ["a small edit", "all in place", "a splice"])
+@on_device(protocol_6=False)
+async def test_what_an_edit_overwrites_in_a_file_from_before_history_can_be_restored(world, grid, how):
+    """The file has had an insertion, so no edit in place begins its history."""
+    world.old_files = True
+    file = await grid.create(world.random.randbytes(400_000))
+    await file.splice(0, 0, b"a line at the top")
+    world.old_files, old = False, await file.read()
+    await world.enable_protocol_6()
+    await file.stat()
+    await asyncio.sleep(5)
+    time = await moment(grid)
+    await asyncio.sleep(5)
+    if how == "a splice":
+        await file.splice(0, 360_000, world.random.randbytes(350_000))
+    else:
+        await file.write(0, world.random.randbytes(3 if how == "a small edit" else len(old)))
+    await settled()
+    assert (await contents(file))[0] == old
+    await file.restore(at=time)
+    assert await file.read() == old

@@ -103,9 +103,8 @@ HASH = 18 * "5" + "e" + 13 * "5"
     [
         ([HASH], True),
         (["0" + HASH[1:18] + "0"], False),
-        pytest.param([], False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trash looks so")),
     ],
-    ids=["removed", "added", "alone"],
+    ids=["removed", "added"],
 )
 @before_history()
 async def test_a_name_that_looks_like_a_trashs_begins_history_too(world, names, removes):
@@ -116,6 +115,19 @@ async def test_a_name_that_looks_like_a_trashs_begins_history_too(world, names, 
         assert (await grid.file(root.root).own_header()).history
 
     await play(world, script)
+
+
+@before_history(protocol_6=False)
+async def test_adding_a_name_to_an_old_directory_that_then_looks_like_a_trash_can_be_undone(world):
+    """It gets no history, but servers hold its old version."""
+    root = await (device := world.device()).run(tree(device.grid))
+    await world.enable_protocol_6()
+    await device.run(upgrade(world, device.grid, await device.run(device.grid.create())))
+    time = await moment(device.grid)
+    await asyncio.sleep(5)
+    await device.run((root / HASH).create(b"new"))
+    await device.run(root.restore_to(time))
+    assert not await device.run(root.entries())
 
 
 async def large_old_tree(world, grid):
@@ -135,10 +147,10 @@ async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(w
     assert len(await device.run(root.entries())) == 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change goes ahead without the copy")
-@before_history(converges=False)
+@before_history(converges=False, protocol_6=False)
 async def test_a_change_on_three_filled_disks_with_a_holder_down_can_be_undone(world):
     root = await (device := world.device()).run(large_old_tree(world, device.grid))
+    await world.enable_protocol_6()
     before, time = await device.run(state(root)), await moment(device.grid)
     await fill_four_disks(world, device, stopped=1)
     await device.run((root / "a").set_attributes(mode=0o400))
