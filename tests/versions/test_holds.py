@@ -16,7 +16,7 @@ from tenfold.protocol.file import accept, holding
 from tenfold.protocol.wire.history_messages import GetKeptHeaders
 from tenfold.protocol.wire.messages import Announce, Fetch, Records
 from tenfold.server.serving.bases import _empty
-from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled
+from tests.versions.helpers import contents, kept_bytes, later, on_device, settled
 from tests.versions.holding import held, held_lists, limit, reviewed, set_time, today
 from tests.versions.test_small_disks import stored_bytes
 
@@ -317,13 +317,11 @@ async def test_what_an_edit_overwrites_in_a_file_from_before_history_can_be_rest
     await world.enable_protocol_6()
     await file.stat()
     await asyncio.sleep(5)
-    time = await moment(grid)
-    await asyncio.sleep(5)
     if how == "a splice":
         await file.splice(0, 360_000, world.random.randbytes(350_000))
     else:
         await file.write(0, world.random.randbytes(3 if how == "a small edit" else len(old)))
     await settled()
     assert (await contents(file))[0] == old
-    await file.restore(at=time)
+    await file.restore((await file.history())[-1])
     assert await file.read() == old

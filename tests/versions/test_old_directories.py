@@ -157,5 +157,5 @@ async def test_a_change_on_three_filled_disks_with_a_holder_down_can_be_undone(w
     for server in world.servers[:4]:
         server.drive.make_room()
     await asyncio.sleep(70)
-    await outcome(device.run(root.restore_to(time)))
+    await device.run(root.restore_to(time, partial=True))  # The file in it has only its time of modification.
     assert await device.run(state(root)) == before

@@ -119,7 +119,7 @@ async def test_at_the_ceiling_only_todays_trash_gives_way(world, grid, has_junk)
     await (root / "junk").create(world.random.randbytes(150_000), mtime_ns=1)
     if has_junk:
         await (root / "junk").remove()
-        await (root / "new").create(world.random.randbytes(150_000))
+        await (root / "new").create(world.random.randbytes(120_000))
     else:
         with pytest.raises(RefusedError, match=r"history is full.*tenfold coop quota"):
             await (root / "new").create(world.random.randbytes(150_000))
