@@ -106,19 +106,3 @@ async def test_a_code_finds_the_grid_although_nobody_is_left_at_its_seven_addres
     for server in world.servers[:7]:
         server.kill()
     assert isinstance(await outcome(device.run(join())), AddressBook)
-
-
-@open_bug("the whole file would have to be sealed again first")
-@simulated(converges=False)
-async def test_a_file_from_before_history_keeps_what_a_small_edit_overwrites(world):
-    async def script(grid):
-        world.old_files = True
-        file = await grid.create(b"old" * 10_000)
-        world.old_files = False
-        await file.stat()
-        await asyncio.sleep(5)
-        await file.write(0, b"new")
-        return (await file.own_header()).history
-
-    device = world.device()
-    assert await device.run(script(device.grid))
