@@ -197,7 +197,7 @@ class GivingWay:
             header = await self._session.file(entry.write_cap).own_header()
             if owner_of(header.deed).key != self._member:
                 raise _StaysError
-            size, peers = charge_for(header), self._session.peers
-            if signed_day(header) < peers.days.time_s(peers.groups.holders(header.index).servers) // DAY_S:
+            size = charge_for(header)
+            if signed_day(header) < await self._session.servers_clock.now_us(header.index) // 10**6 // DAY_S:
                 self._old.add(entry.cap)
         self._bytes.setdefault(entry.cap, size)

@@ -13,7 +13,7 @@ from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.api.usage import own_usage, used_besides
+from tenfold.client.api.usage import used_besides
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -37,7 +37,6 @@ from tenfold.client.directory.unshare.relinking import notes_cap
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
-from tenfold.protocol.file.holding import ceiling_bytes
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
@@ -269,11 +268,10 @@ class MemberTrash:
                 self._withheld[refusal.owner] = _HELD if todays_bytes else _GUARDED * giving.has_withheld
                 return False
         held_bytes = sum(size for item, size in chosen.items() if item in giving.held)
-        if held_bytes and refusal.owner == session.peers.key:  # Or it would give way to a save that is then refused.
-            usage = await own_usage(session.peers)
-            excess_bytes = usage.quota_bytes + enough_bytes + usage.held_bytes - ceiling_bytes(usage.quota_bytes)
-            if excess_bytes > found_bytes - held_bytes:
-                return await self._free(refusal, refused_bytes, excess_bytes)
+        if held_bytes and refusal.owner == session.peers.identity.admission.key:
+            excess_bytes = enough_bytes - await session.holdable_bytes()
+            if excess_bytes > found_bytes - held_bytes:  # These would give way to a save that is then refused.
+                return await self._free(refusal, refused_bytes, int(excess_bytes))
         if guarded := [item for item in chosen if item in giving.guarded]:  # First, since they may be refused.
             await discard(session, guarded, judged_by=reach, guarded=True)
             gone = await each(guarded, partial(is_gone, session))
