@@ -62,7 +62,8 @@ def dated(header: Header, before: End | None, end: End, *, is_directory: bool = 
     if before and before.seen_us is not None:
         began_us = before.seen_us + _SECOND_US
         if header.parent == before.id:
-            return time_us if abs(time_us - before.seen_us) <= SLACK_US else began_us, None
+            is_stale = not header.history and time_us < before.seen_us  # A save may keep the time of modification.
+            return time_us if abs(time_us - before.seen_us) <= SLACK_US and not is_stale else began_us, None
         if before.postdated_us and 0 <= time_us - before.postdated_us <= SLACK_US and not is_postdated:
             return before.seen_us + time_us - before.postdated_us, time_us  # Most likely it is by the same clock.
         if time_us < before.seen_us - SLACK_US or (is_postdated and is_directory):  # Only an upload lies between.
