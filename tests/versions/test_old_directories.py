@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.trash.trashed import trash_cap
-from tests.simulation.machines import outcome
 from tests.versions.helpers import moment, on_device, settled, texts, tree
 from tests.versions.test_first_overwrite import before_history, fill_four_disks, play, upgrade
 from tests.versions.test_removed_files import two_days_old

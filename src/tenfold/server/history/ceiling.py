@@ -117,11 +117,12 @@ class Ceiling:
         growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
         if base and owner_of(base.header.deed).key == owner.key:
             growth = max(0, header.chunks - base.header.chunks) * RECORD_BYTES
-        quota, files = self._quota_bytes(owner), self._files_bytes(owner.key)
+        files = self._files_bytes(owner.key)
+        quota = max(files, self._quota_bytes(owner))  # A member whose quota was lowered can still edit what they have.
         if not (base or _tidies(header)) and files + growth > quota:
             return  # The quota refuses it. Trash may then give way, and today's is not held.
-        growth = min(growth, max(0, quota - files))
-        total, ceiling = min(files, quota) + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
+        growth = min(growth, quota - files)
+        total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
         if total <= ceiling and self._fits_the_grid(owner.key, growth + cost.held_bytes + guarded, ceiling):
             return
         changed = _worth(base.header) if base and cost.begins_hold else 0
