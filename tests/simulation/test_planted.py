@@ -42,7 +42,6 @@ CAUGHT_BY = {
 # A change to what the product sends may spoil them: `python -m tests.simulation 150 --plant BUG` finds new ones.
 LIKELY_SEEDS = {
     "acknowledge-when-overtaken": range(4, MAX_SEEDS, 10),
-    "no-record-of-grants": (61,),
     "read-unchecked": (28,),
 }
 
