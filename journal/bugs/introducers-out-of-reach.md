@@ -10,9 +10,10 @@
 
 **What is left.** Behind stricter routers than cones, nothing can reach a server whose introducers have all moved, so the handbook asks for one open server with a name. A server whose introducers both die is still away for up to 10 s.
 
-**The first symptom is not cured.** On real routers, an independent check of the release saw the last introducer stay `catching up` in six of seven runs, and in the one run with this fix's own commit. The developers' single runs had passed.
-It passes with both introducers up, or ten open servers. In three of four failing runs whose logs were kept, the server announced a new address a second after its restart. The cause was not found, and no test shows it.
+**The first symptom outlasted that fix.** On real routers, an independent check of 0.7.0 saw the last introducer stay `catching up` in six of seven runs. In most, it announced a new address a second after its restart.
+The server introduced itself to the closed ones at its inside address, so that is where they saw it, and said so in their answers. It took their word for its public address, concluded that it had no router, and withdrew the inside address on which those very calls depended.
+Their welcomes also pushed its public address out of the ten that it remembers. It now ignores both kinds of report.
 
 **Cost.** About 90 bytes a second for a closed server, by reckoning.
 
-**Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`
+**Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`, `tests/homes/test_closed_servers.py`

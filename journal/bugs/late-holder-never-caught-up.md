@@ -16,5 +16,6 @@ Versions at or above the anchor wait for the current one, and so the second wait
 | That tester's script on real servers, with its seed and seven others | 8 | 0 |
 | The same plot in the simulator, with twins left in 35 runs | 40 | 0 |
 | Twins on five, seven or nine holders, then an unconfirmed save on one to six, with holders away | 144 | 0 |
+| For 0.8.0: twins on three to seven holders, then three to seven random saves, kills, power cuts, an emptied disk and a leaver | 197 | 0 |
 
-Leavers did wait in three of the real runs, for [a twin that may have been confirmed](losing-twin-stalled-leave.md).
+Leavers did wait in three of the real runs, for [a twin that may have been confirmed](losing-twin-stalled-leave.md). So did seven of the 197, none of which ended with a confirmed save.

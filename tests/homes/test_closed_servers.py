@@ -76,3 +76,15 @@ def test_closed_servers_are_reached_by_their_own_keys_after_a_succession(lab):
     assert "shut out" not in run("coop", "take-over", *codes, "--dir", "new")
     cap = member.tenfold("put", "-", stdin=os.urandom(400_000))
     wait_for(lambda: len(holders(member, cap)) == 10, 120)
+
+
+@in_a_lab
+def test_the_last_introducer_catches_up_behind_a_router_that_loops_no_call_back(lab):
+    first, last, *closed = lab.found([*["forwarded"] * 2, *["restricted"] * 8])
+    lab.wait_until_up(member := lab.member("restricted"))
+    first.stop()
+    wait_for(lambda: all(lab.states(member)[one.name]["introducers"] == [last.name] for one in closed), 120)
+    last.stop()
+    last.start()
+    wait_for(lambda: last.status().get("state") == "up", 60)
+    member.tenfold("put", "-", stdin=b"minutes")

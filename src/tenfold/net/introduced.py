@@ -114,6 +114,11 @@ class IntroducedCall(Call):
         """They say nothing of this machine's network."""
         self._known.losses.note(datagrams)
 
+    def _note_own_host(self, host: bytes) -> None:
+        """An introducer next door passes on this machine's inside address, which would push the outside one out."""
+        if not self._aimed_at or all(self._aimed_at != next_door(one, self._calls) for one in self._introducers):
+            super()._note_own_host(host)
+
     def _opened(self, path: Path, packet: Packet, now: float) -> None:
         """The first challenge came before the server had the session."""
         super()._opened(path, packet, now)

@@ -74,7 +74,8 @@ class Whereabouts:
         return self._local.book.roster.by_key[self._local.key].address
 
     def hear(self, key: bytes, origin: str) -> None:
-        if not (host := _host(origin)):
+        """A peer that this server has introduced to itself sees it at its inside address, which says nothing."""
+        if (host := _host(origin)) in ("", self.ways.inside.rpartition(":")[0]):
             return
         self._told.pop(key, None)
         others = list(self._told.items())[1 - TOTAL_SHARES :]
