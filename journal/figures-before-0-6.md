@@ -152,3 +152,13 @@ the sectors spoilt, no file was lost, and all had ten shares again within 23 s. 
 
 Half of a small command's time goes on starting Python and its libraries (`bench/commands.py`). The mount reads the version that it opened, so its small
 reads need no quorum.
+
+## 0.7.0 beside 0.6.0
+
+The two releases ran in turn on 32 cores of a busy host, three times each. Cells are the median of the runs' medians / of their p99s, with the range of the medians. No operation failed, and two of the six runs in the field were starved. 0.7.0 makes one more sync for each save, which is within the noise here. An earlier set of runs gave it 2 ms on loopback.
+
+| What | 0.6.0, ms | 0.7.0, ms |
+|---|---|---|
+| A save in [the field](../docs/performance.md#the-field): `python -m bench.field.pool --servers 15 --away 1 --mix aged --seeds 41 --seconds 21` | 232 / 455 (218 to 241) | 225 / 405 (218 to 230) |
+| A save on loopback: `bench/saves.py --sizes 1M,128M --rate 0 --reads 0.3 --seconds 8` | 7.5 / 11.8 (6.5 to 9.8) | 7.2 / 12.6 (6.4 to 8.2) |
+| A read in that run | 2.0 / 3.5 (1.7 to 2.3) | 2.0 / 3.1 (1.6 to 2.0) |

@@ -107,3 +107,8 @@ The simulator does not count processor time, and we have not timed real servers.
 - Work since the last midnight has no guarantee against a key.
 - Large uploads are checked before their parts are put together, and charged after. Several that commit at the same moment can therefore pass the ceiling, as they can the quota. This is from reading the code.
 - Each refused save is settled by a save of a header, which passes the ceiling by about 2 kB on each holder.
+
+## A save's wait on real servers
+
+`83fd7d9a` and `37e2f71e` ran in turn, three times each. The second has holds, and also the other rules of this release. In the field, on 15 servers with one hung, a save's median / p99 were 220 / 401, 219 / 381 and 222 / 396 ms before,
+and 218 / 395, 223 / 398 and 224 / 400 after. On loopback they were 6.4 / 9.0, 7.0 / 9.3 and 5.9 / 8.6 before, and 6.8 / 9.6, 6.8 / 9.7 and 7.8 / 10.1 after. No run spanned a midnight, so none put a version on hold.
