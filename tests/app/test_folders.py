@@ -6,7 +6,12 @@ import shutil
 import pytest
 from playwright.sync_api import expect
 
+from tenfold.errors import RefusedError
+from tenfold.format.refusal import Reason
+from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.app.rendering import marked
+from tenfold.frontends.sync.reporting.health import Health, State
+from tenfold.frontends.sync.reporting.status import Hindrance, Status, with_health
 from tests.app.member import PATIENCE_S, invite
 from tests.app.test_true_words import add_share, choose, put
 from tests.live_grid import wait_for
@@ -102,6 +107,16 @@ def test_servers_that_are_down_and_a_full_quota_each_take_one_card(make_grid, co
         (ann.top / name).write_bytes(os.urandom(2_000_000))
     ann.sees("“x” and 2 more are not synced yet"), ann.sees("There is no room")
     expect(ann.page.locator("#needs .bad")).to_have_count(1)
+
+
+def test_a_full_history_takes_one_card_that_advises_no_command(tmp_path):
+    """Only files from before today fill it, so a grid that has just begun cannot."""
+    (
+        refusal := RefusedError(cause := "the owner's history is full; see 'tenfold restore'")
+    ).reason = Reason.HISTORY_FULL
+    status = Status(problems=dict.fromkeys("ab", cause), hindrances=dict.fromkeys("ab", Hindrance.of(refusal)))
+    (need,) = needs_of(tmp_path, with_health(status, Health(State.REFUSED, cause)))
+    assert "earlier versions" in need.title and "Go back in time" in need.advice and "'tenfold " not in "".join(need)
 
 
 def test_one_edit_in_a_read_only_share_is_not_called_a_refusal_of_the_whole_folder(ann, shared_grid, computer):

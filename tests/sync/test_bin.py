@@ -41,10 +41,14 @@ def test_a_namesake_does_not_stand_for_a_file_that_was_deleted_for_good(a, root,
     assert a.files()["letter"] == b"another" and a.binned() == {"letter": [b"letter"]}
 
 
-def test_a_file_that_was_moved_out_of_the_members_reach_goes_to_the_bin(a, live, root, synced):
-    with tenfold.connect_blocking(live.home) as grid:
-        live.cli("mv", f"{a.cap}/letter", f"{grid.create(directory=True).cap}/letter"), a.once()
-    assert a.binned() == {"letter": [b"letter"]}
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_file_that_was_moved_away_goes_to_the_bin_unless_a_shares_trash_has_the_original(b, root, synced, is_shared):
+    b.cap = str((root / "d").cap()) if is_shared else f"{b.cap}/d"
+    b.once(), (root / "d/e/photo").rename(root / "private"), b.once()
+    assert not b.files() and b.binned() == ({} if is_shared else {"e/photo": [b"photo"]})
+    if is_shared:
+        run("trash", "restore", f"{b.cap}/e/photo", "--home", b.home), b.once()
+        assert b.files() == {"e/photo": b"photo"}
 
 
 @pytest.mark.parametrize("how", ["whole", "from the bottom up", "after an edit", "for a namesake"])

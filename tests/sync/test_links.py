@@ -83,6 +83,15 @@ def test_one_that_is_in_doubt_gets_no_files_and_takes_none_along_that_both_have(
     assert a.files() == on_grid() and {"2027/same", "2027/theirs"} == {at for at in on_grid() if "2027" in at}
 
 
+def test_one_that_comes_into_doubt_by_a_conflict_takes_no_compared_files_along(a, root, on_grid):
+    theirs = {"2027/same": b"same", "2027/plan": b"theirs"}
+    (root / "2027").mkdir(), [(root / path).create(content) for path, content in theirs.items()]
+    (root / "2027").read_cap(), a.write(theirs | {"2027/plan": b"mine", "notes": b"notes"})
+    assert "--release" in a.once(code=1)
+    a.shell("mv 2027 mine"), a.once()
+    assert a.files() == on_grid() and theirs.items() <= on_grid().items() and b"mine" in on_grid().values()
+
+
 def test_a_read_only_one_refuses_only_its_own_changes(a, theirs, link, on_grid):
     link(theirs.cap().read_cap()), a.write({"work/ledgers/sums": b"mine", "notes": b"edited"}), a.once(code=4)
     assert on_grid() == ALL | {"notes": b"edited"} and a.status()["problems"].keys() == {"work/ledgers/sums"}

@@ -78,8 +78,8 @@ class ReplacedError(ConflictError):
 class InTrashError(RefusedError):
     def __init__(self) -> None:
         super().__init__(
-            "nothing was saved, since it is in a trash: it was removed, or moved out of a share; its owner's"
-            " 'tenfold trash restore' can bring it back"
+            "nothing was saved, since it is in a trash: it was removed, or moved out of a share;"
+            " its owner's 'tenfold trash restore' can bring it back"
         )
 
 

@@ -48,7 +48,7 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
     if status.state not in (State.PAUSED, State.OFFLINE):
         for hindrance in Hindrance:
             if paths := [path for path, one in status.hindrances.items() if one is hindrance]:
-                yield _of_hindrance(hindrance, paths)
+                yield _of_hindrance(hindrance, paths, status.problems.get(min(paths), ""))
         others = (pair for pair in status.problems.items() if pair[0] != TOP and pair[0] not in status.hindrances)
         for path, cause in islice(others, _MOST):
             yield _of_problem(top, path, cause)
@@ -86,14 +86,20 @@ def news_of_bin(top: Path, status: Status) -> Need | None:
     return Need(f"The bin of “{top.name}” has files that may be the last copies", advice) if status.bin.files else None
 
 
-def _of_hindrance(hindrance: Hindrance, paths: list[str]) -> Need:
-    """One for all of its paths."""
+def _of_hindrance(hindrance: Hindrance, paths: list[str], cause: str) -> Need:
+    """One for all of its paths. The `cause` is the first's."""
     waiting = (
         f"“{min(paths) or '.'}”" + (f" and {len(paths) - 1:,} more are" if paths[1:] else " is") + " not synced yet"
     )
     if hindrance is Hindrance.OUTAGE:
         advice = "There is nothing for you to do. You can go on working, and Tenfold goes on when they are back."
         return Need("Some of the servers are down", advice, waiting)
+    if hindrance is Hindrance.HISTORY_FULL:
+        advice = (
+            "If so much was not meant to change, stop the program that does it, and choose Go back in time under Files."
+            " Otherwise ask your cooperative for more room, or wait: earlier versions make way within eight days."
+        )
+        return Need("There is no room for more earlier versions", advice, waiting)
     if hindrance is Hindrance.READ_ONLY:
         advice = "Move your changes to a folder of your own, or ask for a code that lets you make changes."
         return Need("Changes are refused in a folder that you may only read", advice, waiting)
@@ -101,7 +107,8 @@ def _of_hindrance(hindrance: Hindrance, paths: list[str]) -> Need:
         "Delete files that you no longer need, or ask your cooperative for more room."
         " A file that a colleague made counts as theirs, so then they must."
     )
-    return Need("There is no room for some of your changes", advice, waiting, "Look through your files", link("files"))
+    title = "There is no room for some of your changes"
+    return Need(title, advice, f"{waiting}: {cause}", "Look through your files", link("files"))
 
 
 def _of_problem(top: Path, path: str, cause: str) -> Need:

@@ -50,10 +50,13 @@ class Hindrance(enum.StrEnum):
 
     OUTAGE = "outage"
     QUOTA = "quota"
+    HISTORY_FULL = "history-full"
     READ_ONLY = "read-only"
 
     @classmethod
     def of(cls, error: Exception) -> "Hindrance | None":
+        if isinstance(error, RefusedError) and error.reason == cls.HISTORY_FULL:
+            return cls.HISTORY_FULL
         if isinstance(error, RefusedError):
             return cls.READ_ONLY if isinstance(error, ReadOnlyError) else cls.QUOTA if error.short_bytes else None
         is_passing = isinstance(error, UnavailableError | OutcomeUnknownError)
