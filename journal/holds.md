@@ -87,7 +87,9 @@ In the simulator, on one holder. A file of 1 MB has a share of 361,375 bytes.
 | Deleted | 379,662 bytes, or 105% of its share |
 | Rewritten three times a day, for ten days | 3,036,290 bytes: eight versions |
 
-So one who rewrites a 150th of the quota each minute, as 100 MB of 15 GB, has about 6% of it held. The most that honest use takes is what it was, 1.5 quotas, but members now reach it sooner, since history uses unused quota.
+On real servers, the two documents that were saved daily by renaming now leave 19.1 MB of history beside 9 MB of files, under a ceiling of 30 MB. They rewrite 45% of the quota a day, so that takes refusing most of their saves.
+
+One who rewrites a 150th of the quota each minute, as 100 MB of 15 GB, has about 6% of it held. The most that honest use takes is what it was, 1.5 quotas, but members now reach it sooner, since history uses unused quota.
 A deletion's disk comes back after eight days instead of at once. Its share is copied to the shelf within a minute, which costs one read and one write of it.
 
 Saves of 100 bytes to 20 files that were two days old, on simulated disks with 5 ms seeks and syncs:
