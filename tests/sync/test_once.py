@@ -58,12 +58,12 @@ def test_a_save_by_renaming_is_a_change_to_the_same_file(a, b, root, synced):
 
 
 def test_renames_stay_renames_even_with_an_edit(a, b, root, synced):
-    caps, inode = [(root / path).cap() for path in ("a.txt", "d", "d/e/large")], (b / "d/e/large").stat().st_ino
+    caps, inode = [(root / path).entry().cap for path in ("a.txt", "d", "d/e/large")], (b / "d/e/large").stat().st_ino
     (a / "new").mkdir()
     (a / "d").rename(a / "new/D"), (a / "a.txt").rename(a / "new/D/c.txt"), (a / "new/D/e/large").rename(a / "large")
     a.write({"new/D/c.txt": b"edited"})
     sync(a, b)
-    assert [(root / path).cap(force=path == "new/D") for path in ("new/D/c.txt", "new/D", "large")] == caps
+    assert [(root / path).entry().cap for path in ("new/D/c.txt", "new/D", "large")] == caps
     assert (b / "large").stat().st_ino == inode
     assert b.files() == a.files()
 
