@@ -42,6 +42,9 @@ The limits (half of all holds, a quarter of the files, 100 kB) are a judgement, 
 
 On ten real servers, every file of the member and of the colleague comes back after overwriting, after final removal, after the deletion of `home:` and of the list of aliases, and with a spoilt list and a full quota (`tests/operations/test_restoring_after_theft.py`).
 
+The trial that first showed the loss, with its files made two days earlier, gave 40 of the member's 41 files and all 40 of the colleague's. The 41st had been in the trash, and so was no part of the tree at that time.
+Bringing a whole trash back would undo every deliberate emptying. So such a file comes back by its own path, with `--partial`, from the held version of the trash.
+
 ## Left
 
 - A thief who leaves the list of aliases unavailable, and not merely deleted or malformed, stops `rekey --unshare`. That looks the same as an outage.

@@ -198,6 +198,7 @@ async def test_one_restore_brings_a_tree_back(world, grid, theft, at_midnight):
 async def test_one_file_of_it_comes_back_by_its_path(world, grid, theft):
     root, good, before = await two_days_old(world, grid, NAMES, 5000)
     await theft(world, root)
+    assert good["d/c"] in await contents(root / "d/c")
     await (root / "d/c").restore_to(before)
     assert await (await (root / "d/c").open()).read() == good["d/c"]
 
@@ -255,6 +256,7 @@ async def test_a_tree_whose_present_cannot_be_read_comes_back_once_its_alias_is_
     root, good, before = await two_days_old(world, grid, NAMES, 5000)
     await grid.file(WriteCap((await (root / "d").entry()).cap.body)).replace(b"no directory")
     await (await (root / "a").open()).edit(spoil)
+    assert await (await (root / "d/c").revision(at=midnight(grid))).read() == good["d/c"]
     await root.grid.aliases.remove("home")
     await root.restore_to(before)
     assert await texts(root) == good
@@ -303,3 +305,19 @@ async def test_usage_shows_what_is_held_and_tells_a_jump_from_daily_work(world, 
     assert usage.held_bytes > 12 * 40_000 and usage.held_has_jumped
     await later(world, 2)
     assert not (await own_usage(grid.peers)).held_has_jumped
+
+
+@pytest.mark.parametrize("name", ["a", "d"])
+@on_device()
+async def test_what_was_in_a_trash_that_has_been_emptied_comes_back_by_its_path(world, grid, name):
+    root, good, _ = await two_days_old(world, grid, NAMES, 5000)
+    await (root / name).remove(recursive=True)
+    await later(world, 9)
+    before = await moment(grid)
+    await asyncio.sleep(5)
+    await root.empty_trash()
+    await root.forget_history()
+    with pytest.raises(UnlistedError, match="it was in the trash then; --partial"):
+        await (root / name).restore_to(before)
+    await (root / name).restore_to(before, partial=True)
+    assert await texts(root) == good
