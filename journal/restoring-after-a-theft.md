@@ -32,6 +32,7 @@ The old alias is found in the list of aliases as it was, which after `rekey` is 
 
 A thief has the member's own key, and so can use the quota, the half for holds, and the further quota for taking caps back. `coop rekey` lends two more quotas.
 Servers could end the loan by their clocks, but every quota's proof would then need a date. A note in the roster lets the keeper's next roster end it instead. A loan that lasts too long harms no file.
+At first each `rekey` lent again. The test that repeats a killed command showed five quotas where one whole run left three, so a second loan now only extends the first.
 
 ## Warning
 

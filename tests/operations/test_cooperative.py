@@ -76,7 +76,7 @@ async def test_a_lost_device_is_shut_out_and_its_member_keeps_files_aliases_and_
         tenfold("join", recovery, "--rekey", coop(grid, "code", "ida").text, "--no-unshare", "--home", lost)
     tenfold("join", ida("recovery-code").text, "--home", tmp_path / "phone")
     tenfold("append", "home:big", "-", "--home", tmp_path / "phone", stdin=b"more")
-    wait_for(lambda: json.loads(ida("usage", "--json").text)["quota_bytes"] == 5 * 10**6)  # Each rekey has lent 2 MB.
+    wait_for(lambda: json.loads(ida("usage", "--json").text)["quota_bytes"] == 3 * 10**6)  # The rekey has lent 2 MB.
     coop(grid, "quota", "ida", "1 MB")
     publish(grid)
     assert b"quota" in ida("put", "-", "home:second", stdin=big, code=4).stderr

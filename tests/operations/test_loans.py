@@ -28,7 +28,7 @@ def test_a_loan_lasts_nine_days_from_the_last_rekey(keeper, monkeypatch):
     keeper.rekey("Ida")
     assert idas_quota_after(keeper, 8, monkeypatch) == 300
     keeper.rekey("Ida")
-    assert [idas_quota_after(keeper, days, monkeypatch) for days in (8, 1)] == [500, 100]
+    assert [idas_quota_after(keeper, days, monkeypatch) for days in (8, 1)] == [300, 100]
     assert not any(name.startswith("loan") for name in keeper.roster.sections)
 
 

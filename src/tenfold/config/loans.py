@@ -22,12 +22,12 @@ _MAX_BYTES = (1 << 63) - 1
 
 
 def lend(sections: Mapping[str, bytes], member: bytes, quota_bytes: int, now_s: int) -> tuple[int, dict[str, bytes]]:
-    """The member's new quota, and the section that notes it. A second loan adds as much as the first."""
+    """The member's new quota, and the section that notes it. A second loan only makes the first last longer."""
     own_bytes = quota_bytes
     if note := sections.get(name := _PREFIX + member.hex()):
         _, before_bytes, lent_bytes = _NOTE.unpack(note)
         own_bytes = before_bytes if lent_bytes == quota_bytes else quota_bytes
-    lent_bytes = min(quota_bytes + _LENT_QUOTAS * own_bytes, _MAX_BYTES)
+    lent_bytes = min((1 + _LENT_QUOTAS) * own_bytes, _MAX_BYTES)
     return lent_bytes, {name: _NOTE.pack(now_s + LOAN_DAYS * DAY_S, own_bytes, lent_bytes)}
 
 
