@@ -7,6 +7,9 @@ from msgspec.structs import replace
 
 from tenfold.base.times import date_of
 from tenfold.client.api.usage import own_usage
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trash.filing import file_and_drop
+from tenfold.client.directory.trash.trashed import is_bound_for_trash
 from tenfold.client.history.former_keys import FormerKeysError
 from tenfold.client.history.held import DAY_US
 from tenfold.client.history.revision import UnlistedError
@@ -307,13 +310,18 @@ async def test_usage_shows_what_is_held_and_tells_a_jump_from_daily_work(world, 
     assert not (await own_usage(grid.peers)).held_has_jumped
 
 
+@pytest.mark.parametrize("is_filed", [False, True])
 @pytest.mark.parametrize("name", ["a", "d"])
 @on_device()
-async def test_what_was_in_a_trash_that_has_been_emptied_comes_back_by_its_path(world, grid, name):
+async def test_what_was_in_a_trash_that_has_been_emptied_comes_back_by_its_path(world, grid, name, is_filed):
     root, good, _ = await two_days_old(world, grid, NAMES, 5000)
     await (root / name).remove(recursive=True)
+    if is_filed:
+        top = (await root.entry()).write_cap
+        rows = (await Table(root.grid, top).listing()).hidden
+        await file_and_drop(root.grid, top, [*filter(is_bound_for_trash, rows)])
     await later(world, 9)
-    before = await moment(grid)
+    before = await moment(grid) if is_filed else midnight(grid)  # The device files the rest as its clock jumps.
     await asyncio.sleep(5)
     await root.empty_trash()
     await root.forget_history()
