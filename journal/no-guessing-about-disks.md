@@ -47,4 +47,5 @@ A server that is still on its substitute cannot keep that release's promise any 
 `tenfold grid start`, or folders that are swapped by hand on one disk, can still put eight outdated folders in place at once. Files are then unavailable, and never old, until the servers go back.
 A group that had already caught up on the outdated folders counts the others as old, and needs `revive`. That test is still expected to fail.
 
-The rules by which former holders bring an earlier era back (`eras.recalled`) now serve only disks that 0.7.0 has carried for, and servers whose revocation is undone. They could go in a later release.
+The rules by which former holders bring an earlier era back (`eras.recalled`) now serve only disks that 0.7.0 has carried for, and only the model still tests them. They could go in a later release.
+I expected them to bring old files back when a revocation is undone. A test showed that they do not, since those servers held no slot when the era began. Such files need `revive`.

@@ -66,7 +66,7 @@ class BygoneError(UnavailableError):
     def __init__(self, what: str = "the file", command: str = "'tenfold revive'") -> None:
         super().__init__(
             f"{what} is unavailable: seven of its servers lost their disks, and what is left may be old;"
-            f" unless they are put back, {command} saves it anew"
+            f" {command} saves it anew"
         )
 
 

@@ -247,3 +247,21 @@ async def test_a_substitute_that_starts_with_a_full_key_folder_keeps_its_notes(w
     server.key_drive.make_room()
     await asyncio.sleep(5)
     assert server.standing(file).witness and server.server.membership.guard._notes.missing
+
+
+@simulated(servers=17, group_bits=0, converges=False)
+async def test_servers_whose_revocation_is_undone_after_the_declaration_bring_only_salvage(world):
+    file, holders = await stored_everywhere(world, b"old")
+    for server in holders[:7]:
+        server.kill()
+    world.amend(revoked=tuple(server.key for server in holders[:7]))
+    newer = await new_file(world)
+    await restored(world, newer, limit_s=60)
+    world.amend(revoked=())
+    for server in holders[:7]:
+        server.roster = world.roster, world.roster_raw
+    world.calm()
+    await asyncio.sleep(300)
+    assert isinstance(await unrecorded(world, file, "read"), UnavailableError)
+    assert await unrecorded(world, file, "revive") is True
+    assert [await unrecorded(world, one, "read") for one in (file, newer)] == [b"old", b"newer"]

@@ -11,6 +11,7 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import Certificate, Council, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import News, Poll
 from tests.simulation.machines import outcome
+from tests.simulation.test_eras import declaring_lost
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
@@ -165,6 +166,7 @@ async def test_an_era_is_not_opened_in_a_generation_that_another_tenure_could_ou
         server.start()
     await asyncio.sleep(5)
     bids = world.hold(Poll, where=lambda poll: poll.view is not None and poll.view.era > 0)
+    world.patches.enter_context(declaring_lost(world))
     creating = asyncio.ensure_future(outcome(world.device().create(b"needs an era")))
     await world.until(lambda: any(view_on(server, file).era for server in holders))
     world.amend(revoked=(spare.key,))

@@ -87,7 +87,7 @@ class Health(msgspec.Struct, frozen=True):
         if self.shares < NEEDED_SHARES:
             text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
         elif self.bygone:
-            text += ": a later save may have been lost, so it needs its disks back, or 'tenfold revive'"
+            text += ": a later save may have been lost, so it needs 'tenfold revive'"
         elif self.undecided:
             text += ": an unfinished save keeps it from being read, until absent servers return or it is saved again"
         elif self.shares < WRITE_QUORUM:
