@@ -30,6 +30,10 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Keeping earlier versions](earlier-versions.md)
 - [Telling an outage from a queue](giving-up-in-an-outage.md)
 - [Two readers that mixed versions: `follow` and DuckDB](appended-and-size.md)
+- [A time gives its own version, or an error](exact-times.md)
+- [History that no key can erase](holds.md)
+- [A read shows only what stays, as far as seven holders can decide](only-what-stays.md)
+- [Restoring after a theft](restoring-after-a-theft.md)
 
 ## Small saves
 
@@ -103,6 +107,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Bringing membership's work near the least that is needed](membership-work.md)
 - [Rosters that descend from each other](roster-descent.md)
 - [A roster that scales](a-roster-that-scales.md)
+- [A server never guesses whether a disk will return](no-guessing-about-disks.md)
+- [Ten councillors record a takeover, and eight sign it](too-few-change-the-holders.md)
 
 ## Repair
 
@@ -112,6 +118,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Repair and scrubbing beside members](repair-beside-members.md)
 - [Rebuilding a file once for all its missing shares](rebuilding-once.md)
 - [Audits among fellow holders](audits-among-holders.md)
+- [A server without shares passes audits by fetching from its fellows](borrowed-proofs.md)
 
 ## Scale and overload
 
@@ -134,6 +141,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Replacing the keeper](succession.md)
 - [Rules for rare recoveries](rare-recoveries.md)
 - [Shutting older devices out](shutting-older-devices-out.md)
+- [A thief with the keeper's key cannot destroy files](approvals.md)
+- [Members' ids and authors' keys are in signed lists](members-ids-and-authors.md)
+- [One configuration, and one feature for each release](one-configuration.md)
 
 ## Directories
 
@@ -148,6 +158,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [A rename over a file takes effect once](renaming-once.md)
 - [`unshare` seals its tree instead of searching it](sealed-unsharing.md)
 - [Links that lead out of a tree that is being unshared](links-out-of-an-unshared-tree.md)
+- [What leaves a share is copied, under one verdict](no-key-leaves-a-share.md)
 
 ## The trash
 
@@ -157,6 +168,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Whoever ends a file copies it for its removed hard links](removed-hard-links-get-copies.md)
 - [A file does not end under a removed hard link](removed-hard-links-refuse.md)
 - [A deleted tree goes to the trash in one step](whole-trees-to-the-trash.md)
+- [A save that would land in a trash is refused](saves-in-the-trash.md)
 
 ## The synced folder
 
@@ -169,6 +181,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Shared directories inside a folder, and directories left off a device](folder-links-and-skips.md)
 - [A synced folder with 50,000 files](large-folders.md)
 - [A database belongs to folders or to mounts](databases-have-sides.md)
+- [A synced folder never erases a last copy](folder-bin.md)
 
 ## Other front ends
 
