@@ -1,5 +1,6 @@
 """Seven servers save, four read, and fewer give an error, never a wrong answer."""
 
+import contextlib
 import itertools
 import random
 
@@ -44,7 +45,10 @@ async def test_saves_succeed_without_three_servers_and_not_without_four(make_gri
         with pytest.raises(tenfold.UnavailableError):
             await (await client.open(file.cap)).write(0, b"never")
     assert await read_as_a_new_device(grid, file.cap) == expected
-    assert await read_as_a_new_device(grid, warm.cap) in (b"warm", b"warm!")
+    with contextlib.suppress(tenfold.UnavailableError):  # If the append was sent, six holders cannot decide it.
+        assert await read_as_a_new_device(grid, warm.cap, timeout_s=SHORT_S) == b"warm"
+    (grid.start if fault == "kill" else grid.resume)(6)
+    assert await read_as_a_new_device(grid, warm.cap, timeout_s=60) in (b"warm", b"warm!")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -52,6 +56,7 @@ async def test_four_servers_serve_reads_and_three_do_not(make_grid, fault):
     grid = make_grid()
     with raw_member(grid) as raw:
         saved = await raw.store(raw.build(range(20)))
+        await raw.announce(saved, range(10))
     getattr(grid, fault)(0, 1, 2, 5, 7, 9)
     assert await read_as_a_new_device(grid, saved.cap) == saved.plaintext
     getattr(grid, fault)(3)
