@@ -39,7 +39,7 @@ def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
     assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad <\S+> +30 GB.*\nJun Ito <jun\S+> +15 GB *\n", said)
     assert re.search(r"Jun Ito <ito\S+> +15 GB +revoked\nSam +15 GB +revoked", said)
     assert re.search(r"80 GB.*\nAmal Haddad <\S+> +45 GB *\nJun Ito <jun\S+> +20 GB *\n.*revoked\nSam +20 GB *\n", said)
-    assert len(re.findall(r"Zoë Okafor +80 GB +2\d\.?\d* kB", said)) == 2
+    assert len(re.findall(r"Zoë Okafor +240 GB +2\d\.?\d* kB", said)) == 2  # Her rekey has lent her two more quotas.
     assert "devices without it are shut out" in said
     assert "Every share is handed over" in said
     assert "You are the keeper. 10 servers" in said
