@@ -441,11 +441,13 @@ class Steps:
             if not (old and old.names_same(entry)):
                 raise ChangedError
             was_shared = step.is_replaced and (old.given or self._remote.has_shared_within(step.path))
-            self._record.begin(step.path, Attempt(to=step.to, is_copied=leaves))
+            second = new if new and new.names_same(entry) else None  # Then its key has left the share already.
+            self._record.begin(step.path, Attempt(to=step.to, is_copied=leaves and not second))
             await self._flush()
-            if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
+            if not (second and await legacy.resume_move(source, old, target, second)):
+                on_copied = None if second else copies.update
                 await source.rename(
-                    entry.name, target, name, replace=False, leaves_share=leaves, on_copied=copies.update, trail=trail
+                    entry.name, target, name, replace=False, leaves_share=leaves, on_copied=on_copied, trail=trail
                 )
         if not step.is_replaced:
             self._note_work(step)
