@@ -104,8 +104,8 @@ async def test_a_hold_is_repaired_although_the_next_version_cannot_be(world, gri
     if is_held_too:
         await thief.overwrite(file.cap, saved)
     await settled()
-    for server in honest:
-        await refill(server)
+    for server in honest[:4]:
+        await refill(server, 20)
     assert await at_midnight(world, file.cap, night) == text
 
 
