@@ -7,9 +7,9 @@ from tests.live_grid import wait_for
 from tests.versions.holding import days_ago
 
 
-def is_refilled(grid, index, caps):
-    status = json.loads(grid.command("status", "--json").stdout)["servers"][index]
-    return status["state"] == "up" and all(index in grid.holders(cap) for cap in caps)
+def is_refilled(grid, caps):
+    states = [server["state"] for server in json.loads(grid.cli("status", "--json", code=None).stdout)["servers"]]
+    return states == ["up"] * 10 and all(len(grid.holders(cap)) == 10 for cap in caps)
 
 
 def test_erased_files_read_from_only_the_servers_that_got_them_by_repair_or_hand_over(make_grid, tmp_path):
@@ -30,7 +30,7 @@ def test_erased_files_read_from_only_the_servers_that_got_them_by_repair_or_hand
         grid.kill(*indexes)
         grid.wipe(*indexes)
         grid.start(*indexes)
-        wait_for(lambda: all(is_refilled(grid, index, caps) for index in indexes), 180, 1)  # noqa: B023
+        wait_for(lambda: is_refilled(grid, caps), 180, 1)
     grid.add(2)
     for index in 5, 6:
         grid.cli("server", "leave", "--dir", grid.settings_folder(index))

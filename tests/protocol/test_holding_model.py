@@ -41,6 +41,10 @@ def test_around_midnight_only_the_saved_one_of_the_versions_that_others_still_ha
         assert vouching.to_adopt(Nights(101, 101), now_s) == Nights(101, 101)
 
 
+def test_a_new_disk_that_has_no_sure_date_yet_owes_nothing_that_its_successor_has():
+    assert not vouching.falls_short(Nights(99, 100), Nights(99, 100), 0)
+
+
 def test_nothing_is_owed_of_a_copy_that_came_today_or_of_a_hold_that_has_ended():
     for own in vouching.since(100), Nights(50, 92):
         assert not vouching.falls_short(NO_NIGHTS, vouching.owed(own, [own] * 9, 0), NOON_S)

@@ -269,6 +269,16 @@ async def test_servers_that_have_swapped_slots_in_a_ring_get_their_own_shares_of
     assert await at_midnight(world, file.cap, today(grid)) == text
 
 
+@on_device(servers=11, group_bits=0, converges=False)
+async def test_a_server_that_has_just_been_refilled_hands_its_holds_over(world, grid):
+    file, text, saved = await old_file(world, grid, history=False)
+    await Thief(world, grid).overwrite(file.cap, saved)
+    await refill(leaver := world.holders(file)[0])
+    await leave(leaver)
+    await see_off([leaver])
+    assert await at_midnight(world, file.cap, today(grid)) == text
+
+
 @on_device(servers=14, group_bits=0, converges=False)
 async def test_holds_come_home_from_stand_ins_that_took_the_thiefs_writes(world, grid):
     file, text, saved = await old_file(world, grid)

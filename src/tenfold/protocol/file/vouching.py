@@ -53,7 +53,7 @@ def falls_short(own: Nights, wanted: Nights, now_s: int) -> bool:
     (first, last), earliest = _until(wanted, now_s, now_s + SLACK_S), nights_held(now_s).start
     if first > last:  # It saw no midnight, so any hold will do.
         return own.last < earliest
-    return own.last < last or max(first, earliest) < min(own.first, last + 1)
+    return bool(last) and (own.last < last or max(first, earliest) < own.first)
 
 
 def owed(own: Nights, others: Collection[Nights], silent: int) -> Nights:
