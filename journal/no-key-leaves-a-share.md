@@ -23,6 +23,14 @@ so replacing a file, pointers and veils work as before. The source's row shares 
 The original is closed *before* it is read for the last time. So the closing save needs no condition: any later edit meets the ticket and calls the move off.
 The first pass copies without closing, so the window in which a colleague disturbs the move is one save and one read for each file, plus whatever has changed.
 
+## How it was checked
+
+`model/copying_out.py` has 406 states, and each of its four rules is needed. It was written after the code, and found nothing. The tests kill a move at every step, and have a colleague edit at every third.
+The first broad run showed a fault of ours: the refusal also met the saves that only touch a file, so a removed hard link could not be restored. A save that repeats its base is now let through.
+
+Random histories of all commands ran with copies for seeds 100 to 999, or as far as they got in 150 s, and three were flagged. In one, the judge took a copy that was overwritten and an original that expired for one lost file.
+In one, a killed mover's original appeared in the trash only when the directory was next used. In one, a restore was refused after a killed `unshare`. None lost data.
+
 ## What it costs
 
 - The move uploads everything, needs room for a second copy, and leaves history and handed-out caps with the original.
@@ -46,4 +54,6 @@ Copying at every move would end that, and would make each move an upload. The co
   That refuses the common `rm -r d; mkdir d; trash restore d/f` for everyone. Noting every such cap would make a share of every directory that a program has made. `cap` and `read_cap` are the calls that hand one out.
 - **A move into a share that fails while its verdict is being sent** can still show the file to the destination's readers. Copying into shares too was proposed. `tests/simulation/test_called_off_moves.py` moves between two bare caps,
   so it now copies, and its readers still learn the content, from the copy. Any design must put the content within their reach by the save that decides, and a save can reach a liar and then fail. A copy only hides *later* edits.
-- **`ln` and then `rm`** still takes a file's keys out of a share, and so does `restore --at` of a file that was moved in since. The restored entry counts as shared.
+- **A removed hard link's copy** can be destroyed by the file's former writers. Whoever ends the file must make that copy, and so must know its key. The only cure is to copy at each removal of a link,
+  which makes `rm -r` of a local git clone or of a `cp -al` backup upload all of it, and fail at a full quota. Not built.
+- **`ln` and then `rm`** still takes a file's keys out of a share. So does `restore --at` of a file that was moved in since and has not changed. The restored entry counts as shared.

@@ -18,3 +18,6 @@ They also cover programs that opened a file by its name.
 
 A stale notice used to be harmless to most, and now refuses saves. So a slow remover checks that the entry is still in the trash, and not just that it is absent from its old directory. `tenfold trash restore` lifts one from a name that is in use.
 Release 0.7.0 lifts no notice from a file, so files get them only once that release is shut out.
+
+An older case required the opposite. It saved through an alias into a removed directory at a full quota, and checked that this directory did not give way. Its first save is now refused, so nothing is there to lose.
+`tests/members/test_giving_way.py` still checks the old property, with notices switched off as after a killed remover, and `tests/members/test_leaving_shares.py` checks the refusal.

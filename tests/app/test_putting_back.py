@@ -1,5 +1,8 @@
 """The app asks before a folder's past or its trash reaches anyone else."""
 
+from tests.app.member import invite
+from tests.app.test_true_words import add_share, put
+
 
 def test_each_deleted_folder_comes_back_whole_beside_the_one_that_has_its_name(ann):
     for name in "january", "february":
@@ -27,3 +30,12 @@ def test_a_folder_that_a_file_has_left_is_shared_only_once_that_is_forgotten(ann
     ann.click("Forget it, and get the code")
     ann.sees("read, change and delete")
     ann.cli("cap", "write", "home:project")
+
+
+def test_an_upload_into_a_share_that_its_owner_has_deleted_is_refused(shared_grid, computer):
+    put(sam := computer("sam", invite(shared_grid, "Sam")), {"team/drafts/plan": b"plan"})
+    add_share(ann := computer("ann", invite(shared_grid)), sam.cli("cap", "write", "home:team").text, "team")
+    ann.click("Files", "team", "drafts"), ann.sees("plan", ".list"), sam.cli("rm", "-r", "home:team")
+    ann.upload({"new": b"new"}), ann.sees("its owner can put it back from Trash")
+    sam.cli("trash", "restore", "home:team")
+    assert sam.cli("ls", "home:team/drafts").text == "plan"
