@@ -148,7 +148,11 @@ def test_a_second_run_gives_no_all_clear_for_what_has_come_from_an_open_tree(mak
     assert zoe("stat", "home:").text == home
     zoe("unshare", "home:") if way == "move" else grid.cli("unshare", "team:")
     zoe("rekey", code, "--unshare")
-    assert zoe("ls", known, code=None).returncode
+    if way == "move":  # The known cap has stayed with the original, in the team's trash.
+        zoe("put", "-", "home:mine/secret", stdin=b"secret")
+        assert not zoe("ls", known).text
+    else:
+        assert zoe("ls", known, code=None).returncode
 
 
 def test_a_replacement_device_asks_too_and_takes_no_bare_enter_for_an_answer(make_grid, monkeypatch, tmp_path):

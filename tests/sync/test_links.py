@@ -166,12 +166,13 @@ def test_what_is_moved_into_it_stays_on_the_grid_while_its_copy_is_refused(a, ro
     assert a.files() == on_grid() == ALL | draft and not root.trash()
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize("to", ["own", "inbox/2026"])
-def test_one_whose_directory_is_moved_into_the_folder_can_be_removed(a, live, theirs, on_grid, to):
+def test_one_whose_directory_is_moved_into_the_folder_can_be_removed(a, live, root, theirs, on_grid, to):
     (theirs / "inbox").mkdir(), a.write(MINE)
     for name, target in ("past", "2026"), ("inbox", "inbox"):
         live.cli("ln", str((theirs / target).cap()), f"{a.cap}/{name}")
-    a.once(), live.cli("mv", f"{theirs.cap()}/2026", f"{a.cap}/{to}"), a.once(code=int(to == "own"))
+    a.once(), (theirs / "2026").rename(root / to), a.once(code=int(to == "own"))
     a.shell("rm -rf past"), a.once()
     assert a.files() == on_grid() == MINE | {f"{to}/old": b"old", f"{to}/older": b"older"}
 
