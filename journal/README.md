@@ -32,6 +32,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Two readers that mixed versions: `follow` and DuckDB](appended-and-size.md)
 - [A time gives its own version, or an error](exact-times.md)
 - [History that no key can erase](holds.md)
+- [How holds outlast repair and hand-overs](holds-through-repair.md)
 - [A read shows only what stays, as far as seven holders can decide](only-what-stays.md)
 - [Restoring after a theft](restoring-after-a-theft.md)
 
