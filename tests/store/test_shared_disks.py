@@ -175,8 +175,13 @@ def test_so_they_do_if_each_has_a_checkpoint_of_its_own(count, new):
     simulate(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=DiskFullError, reason="a burst is admitted before its checkpoint has taken room")
-def test_so_they_do_in_a_burst_of_new_rows_and_deletions():
+STUCK = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a burst is admitted before its checkpoint has room")
+
+
+@pytest.mark.parametrize(("count", "meta_bytes"), [(11, 2500), pytest.param(9, 3300, marks=STUCK)])
+def test_so_they_do_in_a_burst_of_new_rows_and_deletions(count, meta_bytes):
+    """It happens only if the last block has just too little room, so the sizes that show it depend on the formats."""
+
     async def burst(store):
         for step in range(100):
             with suppress(DiskFullError):
@@ -189,8 +194,8 @@ def test_so_they_do_in_a_burst_of_new_rows_and_deletions():
         await store.sync()
 
     async def scenario(machine):
-        files = await saved_files(machine, 11, edits=1)
-        machine.store.put_meta(b"seats", bytes(2500))
+        files = await saved_files(machine, count, edits=1)
+        machine.store.put_meta(b"seats", bytes(meta_bytes))
         await asyncio.sleep(90)
         machine.drive.fill()
         await asyncio.wait_for(machine.run(burst(machine.store)), 600)
