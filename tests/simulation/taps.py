@@ -147,7 +147,9 @@ class Observer:
     def _served(self, server, request, reply):
         try:
             if len(reply.records) == request.count * RECORD_BYTES:
-                leaves = validate.leaves_of(reply.records, request.share, request.kept)
-                validate.check_leaves(self._world.headers[request.version], reply.first, leaves, reply.proof)
+                header = self._world.headers[request.version]
+                is_closed = request.kept and bool(header.history)  # A held version without history has no openers.
+                leaves = validate.leaves_of(reply.records, request.share, is_closed)
+                validate.check_leaves(header, reply.first, leaves, reply.proof)
         except Refusal:
             self._world.found.append(Violation("invalid share served", f"by {server}"))
