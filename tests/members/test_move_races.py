@@ -223,6 +223,7 @@ async def test_renaming_back_during_an_unfinished_move_takes_effect(name, by_way
     assert confirmed > 50
 
 
+@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize(("move", "kept"), [("mv a/d b/d", b"df"), ("mv d:f b/f", b"f"), ("ln a/a.txt b/a.txt", b"a")])
 @pytest.mark.parametrize("final", [False, True])
 async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gone(move, kept, final):
