@@ -1,20 +1,25 @@
 """Where there are trustees, the keeper's key alone cannot split groups, replace many servers, or pass for them."""
 
 import asyncio
+import functools
 import shutil
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from model.approvals import consented
+from model.approvals import START, consented
+from model.keepers import FIRST
 from tenfold.config.cooperative import Cooperative
 from tenfold.config.server import load_server
 from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.approvals import Approval, has_own_key
-from tenfold.protocol.membership.roster import Identity
+from tenfold.protocol.membership.approvals import SECTION, Approval, has_own_key
+from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.roster import EIGHT_SIGN_FROM, Identity, ServerEntry
 from tenfold.protocol.membership.takeover import with_key
+from tenfold.protocol.membership.view import View
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Refused
 from tenfold.protocol.wire.status_messages import Leave
@@ -23,7 +28,10 @@ from tests.keepers.test_commands import consents, contents, name_trustees, run  
 from tests.keepers.test_namesakes import opened
 from tests.keepers.test_simulated import ask, device_of, prepare, publish, renewed, spread, take_over
 from tests.live_grid import wait_for
-from tests.simulation.world import COOPERATIVE, simulated
+from tests.simulation.machines import SimServer
+from tests.simulation.test_stolen_keys import seizures, view_on
+from tests.simulation.test_usurpers import tell
+from tests.simulation.world import COOPERATIVE, identity, simulated
 
 coop, live = test_namesakes.coop, test_live.coop
 
@@ -93,6 +101,56 @@ async def test_the_key_of_its_invitation_cannot_tell_a_server_to_leave(world, ro
     thief = device_of(world, Identity(victim.identity.signer, Pass.issue(COOPERATIVE, role, victim.key)))
     assert isinstance(await ask(thief, world.roster.by_key[victim.key], Leave()), Refused)
     assert not victim.server.membership.leaving
+
+
+FORGERIES = {
+    "one founder": lambda roster: replace(roster, founders=roster.servers[:1]),
+    "one founder ten times": lambda roster: replace(roster, founders=roster.servers[:1] * 10),
+    "no founders": lambda roster: replace(roster, founders=()),
+    "four sign": lambda roster: replace(roster, sections={SECTION: roster.sections[SECTION]}),
+    "four signed so far": lambda roster: replace(
+        roster, sections=roster.sections | {EIGHT_SIGN_FROM: roster.serial.to_bytes(8)}
+    ),
+}
+
+
+@pytest.mark.parametrize("forgery", FORGERIES)
+def test_the_keepers_key_alone_changes_neither_the_founders_nor_how_many_sign(forgery):
+    book = AddressBook(START)
+    with pytest.raises(Refusal, match="changes the founders, or how many"):
+        book.take_roster(FORGERIES[forgery](START.amended()).sign(FIRST))
+    assert book.take_roster(START.amended().sign(FIRST))
+
+
+@pytest.mark.parametrize("end", ["own keys", "retired"])
+@simulated(servers=21, packets=True, group_bits=0, converges=False)
+async def test_the_invitations_of_eight_later_servers_cannot_take_over_a_group_that_they_never_sat_on(world, end):
+    """Those keys have ended, but still sign for earlier generations. The thief's roster puts them on every council."""
+    device, _ = await guarded(world)
+    file = await device.create(b"precious")
+    await renewed(world, file)
+    late = [SimServer(world, f"late{at}", identity(f"late{at}", Role.SERVER)) for at in range(8)]
+    entries = [ServerEntry(one.key, one.address, 1 << 20, "", one.name, 21 + at) for at, one in enumerate(late)]
+    founders = world.roster.servers
+    world.amend(servers=(*founders, *entries))
+    sign(world, consented(Approval.of(world.roster), "t0 t1 t2").put_in(world.roster))
+    generation, keys = world.roster.serial, [one.identity.own.key for one in late]
+    owning = (with_key(one, key, generation + 1, key) for one, key in zip(entries, keys, strict=True))
+    retired = (replace(one, retired=True) for one in entries)
+    world.amend(servers=(*founders, *(retired if end == "retired" else owning)))
+    sign(world, consented(Approval.of(world.roster), "t0 t1 t2").put_in(world.roster))
+    await publish(world, device)
+    await spread(world)
+    await asyncio.sleep(60)
+
+    sign(world, replace(world.roster.amended(), reaches=dict.fromkeys(world.roster.by_key, 1 << BUCKET_BITS)))
+    holder, thief = world.holders(file)[0], world.device()
+    view, entry = view_on(holder, file), world.roster.by_key[holder.key]
+    forged = functools.reduce(View.merged, seizures(view, Group(0, 0), late[0], late, generation))
+    await ask(thief, entry, News(world.roster.serial, world.roster_raw))
+    assert holder.roster[0].serial == world.roster.serial
+    await tell(world.holders(file)[1], holder, Group(0, 0), forged)
+    assert view_on(holder, file).servers == view.servers
 
 
 def admit(number):

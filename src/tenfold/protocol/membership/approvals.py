@@ -11,6 +11,7 @@ there are trustees, every roster carries an *approval*: a list of the servers, a
    of the trustees, or with the succession that they have signed.
 4. A keeper can derive the key of an invitation, so servers move on to their own keys. That is no change, since a thief
    who named another key would only keep what they had.
+5. Every view rests on the founders and on the number of signatures in a certificate. Under one approval both stay.
 """
 
 from collections.abc import Iterator
@@ -118,7 +119,15 @@ def objection(earlier: Roster, roster: Roster) -> str:
         return "repeats or forgets a server"
     if approval == before and _undoes_something(earlier, roster, approval):
         return "undoes a change to a server"
+    if approval == before and _changes_the_basis(earlier, roster):
+        return "changes the founders, or how many servers sign for a group"
     return ""
+
+
+def _changes_the_basis(earlier: Roster, roster: Roster) -> bool:
+    """Rule 5. An honest keeper does so only by joining two copies of the folder that disagree."""
+    keeps_founders = not earlier.founded or roster.founders == tuple(earlier.founding.servers)
+    return not keeps_founders or earlier.eight_sign_from not in (None, roster.eight_sign_from)
 
 
 def _undoes_something(earlier: Roster, roster: Roster, approval: Approval) -> bool:

@@ -227,8 +227,20 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         """The first generation in which eight must sign, and no retired, revoked or replaced key can, in this group."""
         if group not in self._generations:
             ends = (end for key, end in self._ends_in_term if self.has_sat(key, group))
-            self._generations[group] = max(first_serial(self.term), self.eight_sign_from or 0, *ends)
+            self._generations[group] = max([self._least_generation, *ends])
         return self._generations[group]
+
+    @cached_property
+    def _least_generation(self) -> int:
+        """In all groups. Trustees guard against a thief of the keeper's key, who can derive the keys of invitations.
+
+        A thief's roster can say that any server has sat on a council, so the end of such a key counts everywhere.
+        """
+        ends = [first_serial(self.term), self.eight_sign_from or 0]
+        if self.successions and self.eight_sign_from is not None:
+            ends += (since for server in self.servers for since, _ in server.keys.later)
+            ends += (self.ends.get(server.key, 0) for server in self.servers if server.signing_key != server.keys.own)
+        return max(ends)
 
     @cached_property
     def _ends_in_term(self) -> list[tuple[bytes, int]]:
