@@ -9,6 +9,9 @@ import pytest
 
 from tenfold import connect_blocking
 from tenfold.format.caps import WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import MAX_SEQUENCE, Notice, Version
+from tenfold.protocol.wire.messages import Announce
 from tests.live_grid import tenfold
 from tests.operations.test_cooperative import Member, coop, publish
 from tests.operations.test_stolen_devices import thief_of
@@ -105,3 +108,30 @@ def test_every_file_of_the_member_and_of_a_colleague_comes_back(household, tmp_p
         member("restore", "home:", "--at", before)
         assert copied(member, tmp_path / f"back-{member.home.name}") == files
     assert accomplice("ls", "home:", code=None).returncode
+
+
+async def call_saved_what_nobody_has(grid, file):
+    notice = Notice.sign(file.cap.signer, Version(MAX_SEQUENCE, bytes(range(32))))
+    for server in grid.peers.groups.holders(file.cap.index).servers:
+        await grid.peers.ask(server, Announce(notice.raw, b""), 20)
+
+
+async def add_an_unknown_section(grid, file):
+    async def spoil(draft):
+        draft.sections[Tag.HISTORY + 50] = b"no program knows this"
+
+    await file.edit(spoil)
+
+
+@pytest.mark.parametrize("spoil", [call_saved_what_nobody_has, add_an_unknown_section])
+def test_a_list_of_aliases_that_can_be_neither_read_nor_deleted_locks_nobody_out(household, tmp_path, spoil):
+    grid, zoe, _, laptop = household
+    remove(lambda *arguments: tenfold(*arguments, "--home", laptop), laptop, tmp_path)
+    with connect_blocking(laptop) as thief:
+        thief.thread.run(lambda: spoil(thief.twin, thief.twin.file(WriteCap(thief.twin.aliases.directory.cap.body))))
+
+    code = coop(grid, "rekey", "zoe").text
+    publish(grid)
+    assert b"accounts: is another member's" in zoe("rekey", code, "--unshare", code=4).stderr
+    zoe("restore", "home:", "--at", f"{datetime.now(UTC).date()}T00:00Z")
+    assert copied(zoe, tmp_path / "back") == PAPERS

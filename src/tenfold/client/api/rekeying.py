@@ -4,7 +4,8 @@ The list of a member's aliases, which leads to all the rest, follows from a secr
 key that also depends on the member's new device key. The keeper knows that one, but not the secret.
 
 1. The aliases are copied to the new list. If the thief has deleted or spoilt the old one, its last held version counts.
-2. The old list is deleted, on the very version that was copied.
+2. The old list is deleted, on the very version that was copied. One that the thief has left unavailable stays, and
+   each other device then has to take caps back too.
 3. Each device that has the new key finds its list gone, and goes over to the new one. No other message is needed, so
    nothing is lost wherever this is cut off.
 4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
@@ -22,7 +23,6 @@ from msgspec.structs import replace
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
@@ -215,25 +215,32 @@ async def _why_left(grid: Grid, place: str, cap: Cap) -> str | None:
     return f"{place} may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
 
 
-async def _held_if_spoilt(grid: Grid, keys: Keys) -> list[Entry] | None:
+async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool] | None:
     """The aliases in the newest version of the list that can be read, unless that is the current one.
 
+    With whether the later ones are surely of no use. One that is only unavailable may come back.
     After a succession, a list that was deleted long ago may have moved to a key of the former keeper's instead.
     """
     directory, names = grid.aliases.directory, Names(grid)
     try:
         await directory.entries()
-    except (DeletedError, MalformedDirectoryError, RefusedError) as error:
-        versions = await directory.file.past._replace(with_held=True).own()
-        may_have_moved = grid.peers.groups.roster.term and not versions[1:]
-        if isinstance(error, DeletedError) and (may_have_moved or await _with_living_list(grid, keys)):
+    except TenfoldError as error:
+        is_deleted = isinstance(error, DeletedError)
+        if isinstance(error, NotFoundError) and not is_deleted:
             return None
+        versions = await directory.file.past._replace(with_held=True).known()
+        may_have_moved = grid.peers.groups.roster.term and not versions[1:]
+        if is_deleted and (may_have_moved or await _with_living_list(grid, keys)):
+            return None
+        is_sure = is_deleted or not isinstance(error, UnavailableError)
         for version in [one for one in reversed(versions) if one.has_content]:
-            with suppress(MalformedDirectoryError, RefusedError):
-                return await names.entries_in(version, version.time_us)
-        return []
-    except NotFoundError:
-        return None
+            try:
+                return await names.entries_in(version, version.time_us), is_sure
+            except TenfoldError as failure:
+                is_sure &= not isinstance(failure, UnavailableError)
+        if is_sure:
+            return [], True
+        raise
     return None
 
 
@@ -248,10 +255,13 @@ async def _move_list(grid: Grid, keys: Keys) -> None:
 
     old, new = grid.aliases, Aliases(grid, keys.lists_secret)
     for _ in range(_ATTEMPTS):
-        if (held := await _held_if_spoilt(grid, keys)) is not None:
+        if found := await _held_if_spoilt(grid, keys):
+            held, is_sure = found
             await new.make()
             await new.directory.edit(partial(copy, held))
-            await grid.file(old.directory.cap).delete(missing_ok=True, itself=True)
+            if is_sure:
+                with suppress(RefusedError):  # A header that this release does not understand cannot be built on.
+                    await grid.file(old.directory.cap).delete(missing_ok=True, itself=True)
             return
         if not await old.all():  # That refuses a list which has moved already.
             await old.make()

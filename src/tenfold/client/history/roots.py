@@ -12,7 +12,7 @@ from tenfold.client.directory.aliases import is_top
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.history.names import has_ended, is_same
+from tenfold.client.history.names import has_ended, is_same, may_be_left
 from tenfold.client.history.planning import Action, Change
 from tenfold.errors import ConflictError
 from tenfold.format.caps import Cap
@@ -37,7 +37,7 @@ class Root(NamedTuple):
         is_there = bool(now and now.cap and not await has_ended(grid, now.cap))
         if now and is_there and (is_same(then, now) or (is_top(now) and not now.given)):
             return cls(then, now, now.cap)
-        is_left = not await has_ended(grid, then.write_cap)
+        is_left = await may_be_left(grid, then.write_cap)
         if is_left and not (is_there or is_top(then)):  # It lies in a tree, so it stays there.
             return cls(then, now, then.cap)
         is_left &= then.cap not in (await grid.aliases.all()).values()
