@@ -12,6 +12,8 @@
    still be removed, and history forgotten.
 5. Taking caps back copies a tree while the old one is held. Saves that the owner signs for that get one more quota.
 6. On more than ten servers the ceiling is audited as quotas are.
+7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
+   the file short, needs room for them all.
 
 A file's card says what is promised of it. Until the file is settled, that is estimated from the headers of its saves.
 """
@@ -106,9 +108,12 @@ class Ceiling:
         base, owner = state.copies[-1] if state.copies else None, owner_of(header.deed)
         is_giving_way = header.deleted and header.history and base and base.header.chunks
         is_cut = header.deleted or (base and header.chunks < base.header.chunks and added_chunks <= 1)
-        if is_cut and not is_giving_way:
+        taken_over = 0 if header.deleted else self._others_held_bytes(header.index, owner.key)
+        is_new_owner = base and not header.deleted and owner_of(base.header.deed).key != owner.key
+        if is_cut and not (is_giving_way or taken_over or is_new_owner):
             return
         cost = self._cost(base, header, added_chunks, holding.day_of(header, self._now_s)) if base else _Cost()
+        cost = cost._replace(held_bytes=cost.held_bytes + taken_over)
         held, guarded = self.held_bytes(owner.key), self._guarded_bytes(owner.key) + cost.guarded_bytes
         if _tidies(header):
             guarded = 0
@@ -132,6 +137,11 @@ class Ceiling:
             or ((_tidies(header) or not (added_chunks or is_cut)) and self._overdraw(owner.key, growth, cost, state))
         ):
             raise Refusal(Reason.HISTORY_FULL, "the owner's files and held versions would pass one and a half quotas")
+
+    def _others_held_bytes(self, index: bytes, owner: bytes) -> int:
+        """Rule 7."""
+        sums = self._archive.card(index), self._expected.get(index)
+        return sum(one.held_bytes for one in sums if one and one.owner != owner)
 
     def _quota_bytes(self, owner: Pass) -> int:
         return share_bytes(self._peers.groups.book.quota_of(owner.key, owner.quota_bytes))

@@ -48,7 +48,8 @@ class Intake:
             self._hold_for_nights(copies, state, within_s)
             self._hold(index, copies, state, within_s=within_s)
             if self._store.holds(index) or any(copy.header.history for copy in copies):
-                self._holds.queue(index)
+                card = self._archive.card(index)  # It may have these holds already, and they count twice until settled.
+                self._holds.queue(index, hurried=bool(card and card.held_bytes))
                 self._ceiling.recount(index, self._holds.for_nights(index), state)
         if self._holds.waiting:
             self._store.record_holds()  # The log is being written again, so another start could not date them.
