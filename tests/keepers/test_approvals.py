@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -120,6 +121,19 @@ def test_the_keepers_key_alone_changes_neither_the_founders_nor_how_many_sign(fo
     with pytest.raises(Refusal, match="changes the founders, or how many"):
         book.take_roster(FORGERIES[forgery](START.amended()).sign(FIRST))
     assert book.take_roster(START.amended().sign(FIRST))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an approval does not say from when a key counts")
+def test_an_approval_that_a_server_has_yet_to_see_does_not_let_the_keys_of_invitations_sign_again():
+    book, honest = AddressBook(START), START.amended()
+    servers = (
+        replace(one, keys=replace(one.keys, later=((honest.serial, one.signing_key),) if one.keys.later else ()))
+        for one in honest.servers
+    )
+    forged = consented(Approval.of(honest), "t0 t1 t2").put_in(replace(honest, servers=tuple(servers)))
+    with suppress(Refusal):
+        book.take_roster(forged.sign(FIRST))
+    assert all(one.keys_for(START.serial) == [one.signing_key] for one in book.roster.servers)
 
 
 @pytest.mark.parametrize("end", ["own keys", "retired"])
