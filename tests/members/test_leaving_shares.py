@@ -126,6 +126,16 @@ async def test_a_move_out_without_room_for_the_copy_changes_nothing():
     await home.do("put team/d/f later")
 
 
+@pytest.mark.parametrize(("old_bytes", "fits"), [(500_000, False), (1_500_000, True)])
+async def test_the_trash_gives_way_to_a_tree_that_leaves_a_share_only_if_all_of_it_then_fits(old_bytes, fits):
+    files = [f"fill team/d/{number} 400000" for number in range(3)]
+    home = await Household.make(*TREE, *files, f"fill old {old_bytes}", "rm old")
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 100_000
+    error = await home.run("mv team/d d")
+    assert await home.trash() == ["team/d" if fits else "old"]
+    assert error is None if fits else "over quota" in str(error)
+
+
 async def test_a_directory_is_not_copied_into_itself_by_another_path():
     home = await Household.make(*TREE, "alias inner team/d/e")
     assert isinstance(await home.run("mv team/d inner:d"), IntoItselfError)

@@ -1,11 +1,11 @@
-"""Known issues: the ways in which a key still outlives its share, or a save still lands in a trash."""
+"""Known issues of the rules that no key leaves a share, and that no save lands in a trash."""
 
 from contextlib import suppress
 
 import pytest
 
 from tenfold.errors import RefusedError
-from tests.members.household import Household
+from tests.members.household import Household, cut_off
 from tests.versions.helpers import moment, on_device, tree
 
 
@@ -56,3 +56,32 @@ async def test_a_file_that_was_opened_by_name_takes_no_save_in_the_trash():
         await file.replace(b"late")
     await grid.chores.close()
     assert await home.shown(file.cap) == "first"
+
+
+@known("a removal tells nothing unless a cap was handed out for the removed entry, or for one inside it")
+@pytest.mark.parametrize(("removal", "name"), [("rm team/d/f", "d/f"), ("rm-r team/d", "d/new")])
+async def test_a_colleagues_upload_fails_if_its_place_in_a_share_is_removed_meanwhile(removal, name):
+    home = await Household.make("mkdir team/d", "put team/d/f first", "alias team team")
+    grid = home.session(member="sam")
+    found = (await home.path(grid, "team:d/f" if name == "d/f" else "team:d").entry()).cap  # As an upload begins.
+    await home.do(removal)
+    with suppress(RefusedError):
+        await (grid.file(found).replace(b"late") if name == "d/f" else (grid.path(found) / "new").put(b"late"))
+        await grid.chores.close()
+        assert (await home.files()).get(f"team/{name}") == "late"
+
+
+@known("a restore lifts the notices before the tree leaves the trash")
+async def test_a_share_takes_no_save_in_the_trash_after_a_killed_restore():
+    async for home in cut_off(("mkdir team", "put team/f first", "alias team team", "rm-r team"), "restore team"):
+        if not await home.run("put team:f late", member="sam"):
+            assert await home.files() == {"team/f": "late"}
+
+
+@known("a repeat begins a new copy, and the first one counts until it is tidied away")
+async def test_a_killed_move_out_of_a_share_can_be_repeated_with_room_for_one_copy():
+    first = "mkdir team/d", "fill team/d/f 500000", "fill team/d/g 500000", "alias team team"
+    async for home in cut_off(first, "mv team/d d"):
+        if "team/d" in await home.entries():
+            home.world.quotas["ann"] = 2_400_000
+            assert await home.run("mv team/d d") is None

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -35,3 +36,17 @@ def test_a_directory_that_its_member_has_only_mounted_is_no_share(shared_grid, s
     start_mount(shared_grid.home, f"{root.cap()}/films")
     os.rename(here / "films/film", here / "film")
     assert (root / "film").entry().cap == film.cap
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after EXDEV the copy and the removal are separate steps")
+def test_a_colleagues_edit_during_a_move_out_of_a_share_is_in_the_copy_or_refused(root, here):
+    (root / "team").mkdir()
+    colleagues = (root / "team/log").create(b"first")
+    (root / "team").cap()
+
+    def copy_and_append(source, target):
+        shutil.copy2(source, target)
+        colleagues.append(b" late")
+
+    shutil.move(here / "team/log", here / "log", copy_and_append)
+    assert (here / "log").read_bytes() == colleagues.read()

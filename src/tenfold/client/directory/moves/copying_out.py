@@ -44,11 +44,15 @@ from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write import removed
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError
+from tenfold.config.units import show_size
+from tenfold.errors import DeletedError, RefusedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import NUMBER_BYTES, Ticket
+from tenfold.protocol.file.accounting import file_bytes
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -195,6 +199,8 @@ class _Copy:
             raise DeletedError(f"{self._name!r} has been deleted")
         if verdict:
             await self._close_hard_links(verdict)
+        else:
+            await self._check_room()
         await self._fill(self._root)
         if verdict:
             await self._add_others()
@@ -280,6 +286,20 @@ class _Copy:
         return {*await Register(self._session, entry).tokens()} <= {one.token for one in self._names[entry.write_cap]}
 
     # ---- Writing the copy ----
+
+    async def _check_room(self) -> None:
+        """The trash would otherwise give way to the first files of a tree whose last ones are refused."""
+        session, sizes = self._session, [node.stat.size for _, node in self._root.under() if node.stat]
+        needed_bytes = sum(sizes) + len(sizes) * file_bytes(FILE_OVERHEAD_BYTES)
+        if len(sizes) > 1 and (free_bytes := await session.free_bytes()) < needed_bytes:
+            trash_bytes, is_all = await session.trash.charged_bytes(member := session.peers.identity.admission.key)
+            if trash_bytes and is_all and free_bytes + trash_bytes < needed_bytes:
+                error = RefusedError(
+                    f"you are over quota: the copy of {self._name!r} needs {show_size(needed_bytes)},"
+                    f" and even without your trash only {show_size(free_bytes + trash_bytes)} would be free"
+                )
+                error.reason, error.owner, error.short_bytes = Reason.OVER_QUOTA, member, needed_bytes - free_bytes
+                raise error
 
     async def _fill(self, parent: _Node) -> None:
         """Each key is in its directory before its file takes any space."""
