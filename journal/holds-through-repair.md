@@ -55,11 +55,23 @@ The 29 simulated cases of `tests/versions/test_passing_holds_on.py` that were al
 - **A chunk whose third share lies in another version.** Holders that have missed several edits keep a held version's
   chunks under older names. A holder moves them over when it adopts the version, but a former holder does not. The model
   lost a version when all seven honest slots moved before any repair had run, with three liars.
+
+  The simulator needs less. Of the seven honest holders, one has both of a file's edits, three have only the first, and
+  three only the second. The file is deleted after midnight, and two of those with only the first edit leave. Fewer than
+  four list their copy, so they free it, and the first edit's chunk has two honest shares left. The member's own deletion
+  does as well as a thief's. Nothing is lost if only one leaves, if nobody lies, or if the version is still current.
+
+  No fix has been tried. A former holder would have to move its chunks into each held version that four list, even one
+  that it never had, and then hand that over. More simply, it could keep all its copies of a file until its successor
+  has each such version whole. That would make a thief's unrebuildable version hold up more leavers.
 - **Repair can pass the ceiling.** The thief can fill each holder with other versions, and the liars vouch for all. Each
   needs an honest holder that took it under its ceiling, so the bound is seven ceilings. The most in the model's random
-  schedules was 1.8 quotas.
+  schedules was 1.8 quotas. In the simulator, sending each of nine rewrites to four holders reached 1.9, with no liar.
 - **A thief can keep a server from leaving** for eight days, with a version that its successor cannot get. A refilled
   server shows as `lacks history` for as long. One whose hashes nobody has cost it about 3,800 requests at each try.
+  A miscoded version holds up only the leaver, and a refilled server comes up without it.
+
+`tests/versions/test_open_holds.py` has an expected failure for each of the three.
 
 ## Cost
 

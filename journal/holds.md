@@ -107,7 +107,8 @@ The simulator does not count processor time, and we have not timed real servers.
 
 - On more than ten servers the ceiling is audited, as quotas are, and saves do not wait for that. On 30 servers a burst of 20 seconds reached 2.0 quotas before it was refused.
 - Work since the last midnight has no guarantee against a key.
-- Large uploads are checked before their parts are put together, and charged after. Several that commit at the same moment can therefore pass the ceiling, as they can the quota. This is from reading the code.
+- Large uploads are checked before their parts are put together, and charged after. Several that commit at the same moment can therefore pass the ceiling, as they can the quota. Four rewrites of a quarter of the quota each reached 1.75 quotas in the simulator.
+- A thief of the keeper's key can lower a quota, and history then gives way. With a quota of one byte, the held version stayed, and both other earlier ones went. Lowering the servers' disks in the roster erased nothing in the simulator.
 - Each refused save is settled by a save of a header, which passes the ceiling by about 2 kB on each holder.
 
 ## A save's wait on real servers
