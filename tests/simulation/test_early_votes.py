@@ -136,7 +136,7 @@ async def six_return_after_a_seventh_has_lost_its_disk(world):
 def test_it_still_takes_seven_lost_disks_to_lose_a_group():
     six_return_after_a_seventh_has_lost_its_disk()
     without_pairs = edit("protocol.membership.quorum.sources_among", "(*whole, *shared)", "whole")
-    with without_pairs(), pytest.raises(AssertionError):
+    with without_pairs(), pytest.raises(UnavailableError):  # The group stays lost until a person says so.
         six_return_after_a_seventh_has_lost_its_disk()
 
 
