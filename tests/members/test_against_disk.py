@@ -7,8 +7,11 @@ import contextlib
 import errno
 import os
 import shutil
+import stat
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import quote
 
 import fsspec
@@ -46,6 +49,19 @@ class Commands:
             super().rename(source, target := self._into(source, target))
             if source != target and (self.folder / source).exists():  # They are hard links of one file.
                 fail(errno.EINVAL)
+            left = {*Path(source).parents} - {*Path(target).parents}
+            if any((self.folder / one).stat().st_mode & stat.S_ISVTX for one in left):
+                self._copy_anew(self.folder / target)
+
+        def mkdir(self, path):
+            """The command prints a cap, which makes the directory a share. The sticky bit stands for that."""
+            os.mkdir(self.folder / path, 0o1777)
+
+        def _copy_anew(self, moved):
+            """What leaves a share is copied, as between two disks. So it parts from its hard links elsewhere."""
+            aside = moved.rename(self.folder.parent / "aside")
+            subprocess.run(["cp", "-r", "--no-preserve=mode", "--preserve=links", aside, moved], check=True)
+            subprocess.run(["rm", "-r", aside], check=True)
 
         def append(self, path, data):
             (self.folder / path).stat()
