@@ -121,7 +121,7 @@ class Blockage(NamedTuple):
     thin: int = 0
     """Those with fewer than seven witnesses, not counting on servers that have just started."""
     councillors: Sequence[bytes] = ()
-    """The silent servers of the groups that have seven witnesses, and too few councillors up for a save."""
+    """The silent servers of the groups that have too few councillors up for a save, or for replacing holders."""
     doubtful: bool = False
     """The silent servers may be up, and their answers held up on the asker's line."""
 
@@ -203,6 +203,8 @@ def find_blockage(
             gets_ten = len(able) == TOTAL_SHARES - 1 and can_fill and len(up.keys() & view.everyone) >= TOTAL_SHARES
             if savable and not (savable := gets_ten or quorum.is_polled(view, up, spare=LIARS)):
                 councillors.update(key for key in view.everyone if key not in up and key not in roster.barred)
+        if view and len(able) < WRITE_QUORUM and not quorum.is_recorded(view, up, roster.barred, takeover=True):
+            councillors.update(key for key in view.everyone if key not in up and key not in roster.barred)
         counts.update(thin=sum(status.witness for status in told) < WRITE_QUORUM)
         counts.update(unreadable=not readable, unsavable=not savable)
         counts.update(full=savable and sum(not what_is_full(status) for status in able) < WRITE_QUORUM)
