@@ -291,6 +291,8 @@ class Rebuilder:
                         result = Result.EARLY
                     else:
                         adoptees.append(_Adoptee(source, _offered(header, lists), _size(offer)))
+                elif header.id not in lists.offers:
+                    continue  # It was wanted only as a hold, and answers that came since have shown otherwise.
                 elif not current:
                     result = Result.EARLY
                 elif header.sequence >= current.header.sequence:
