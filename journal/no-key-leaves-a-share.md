@@ -54,6 +54,9 @@ Copying at every move would end that, and would make each move an upload. The co
   That refuses the common `rm -r d; mkdir d; trash restore d/f` for everyone. Noting every such cap would make a share of every directory that a program has made. `cap` and `read_cap` are the calls that hand one out.
 - **A move into a share that fails while its verdict is being sent** can still show the file to the destination's readers. Copying into shares too was proposed. `tests/simulation/test_called_off_moves.py` moves between two bare caps,
   so it now copies, and its readers still learn the content, from the copy. Any design must put the content within their reach by the save that decides, and a save can reach a liar and then fail. A copy only hides *later* edits.
-- **A removed hard link's copy** can be destroyed by the file's former writers. Whoever ends the file must make that copy, and so must know its key. The only cure is to copy at each removal of a link,
+- **A removed hard link's copy** can be destroyed by the file's former writers. Whoever ends the file must make that copy, and so must know its key. One cure is to copy at each removal of a link,
   which makes `rm -r` of a local git clone or of a `cp -al` backup upload all of it, and fail at a full quota. Not built.
+  Another keeps the late copy. The link's entry gets a private key, and the register its public half. Whoever ends the file copies it under a fresh key, and records that key, encrypted, in verdicts that nobody can change.
+  Former writers then never learn it. But an entry that leaves the trash could no longer delete its copy before it is made, which is what keeps copies from being stranded. So it needs a new rule in `model/link_copies.py`. Not built either.
+  Under both, the link keeps the last content after `unshare`, since a restore needs it.
 - **`ln` and then `rm`** still takes a file's keys out of a share. So does `restore --at` of a file that was moved in since and has not changed. The restored entry counts as shared.

@@ -9,11 +9,9 @@
 | `restore --at` left a new file in place, if it had been moved and its history forgotten | It looked like a copy that 0.6.0's `unshare` had made, which had no mark | Copies are marked since 0.7.0, so the guess is deleted. An unmarked copy now goes to the trash, which the restore says, and only with `--partial` |
 | `history --forget`, `trash empty` and `cap` only warned if the tree changed during each of four walks | | They fail. The first two do what they can first, and then say that the outcome is unknown |
 
-## Not done: a name's earliest files
+## A name's earliest files
 
-A final removal finds the files that have had a name through the kept versions of its pointer. If the first of those has given way, the earliest files keep their history until it expires.
-Recording the first successor in the pointer would pass the test, but that chain breaks at its old end, where versions expire first. The cure is a chain backwards: the entry notes the file that it replaced,
-and the save that replaces that entry's file writes the note into its header, masked with the pointer's secret, since a file's own caps must not open its predecessors. It was designed, and not built.
+A final removal missed them once the pointer's first versions had given way. [A chain backwards](erasing-misses-thinned-turns.md) now leads to them.
 
 ## Locks and `stat` on a mount
 
@@ -21,3 +19,8 @@ and the save that replaces that entry's file writes the note into its header, ma
 
 A directory's `stat` may still be 2 s old. The mount lets the kernel check modes (`default_permissions`), so the kernel asks for the attributes of every directory on every path, by the same request that `stat` sends.
 Asking the grid for each would add a round trip for each directory in the path to every `open`. Listings and lookups of names are never taken from memory.
+
+**An attempt** (`journal/patches/directory-stat-asks-the-grid.patch`) lets the kernel keep no attributes of a directory, and asks the grid at each request for them. The expected failure,
+`mount/test_two_devices.py::test_stat_of_a_directory_shows_a_change_that_another_device_has_just_made`, then passes. Reading a file four directories deep moved 56 kB instead of 36 kB, as the mean of 30 reads in one run.
+It was left out because the mount's other tests were not run with it. By the code, the requests for a path come one after another, and an outage would fail every path at once, also to a file that is open.
+Checking modes in the mount, without `default_permissions`, would leave only real calls of `stat` to ask. That was not tried.

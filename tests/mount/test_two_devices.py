@@ -48,6 +48,17 @@ def test_stat_is_current_for_a_program_that_has_just_made_a_lock_file(here, root
         assert (here / "packed").stat().st_size == size
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mount remembers a directory's attributes for a second"
+)
+def test_stat_of_a_directory_shows_a_change_that_another_device_has_just_made(here, root):
+    (root / "work").mkdir()
+    for number in range(50):
+        before = (here / "work").stat().st_mtime_ns
+        (root / "work" / str(number)).create(b"")
+        assert (here / "work").stat().st_mtime_ns != before
+
+
 @pytest.mark.parametrize("how", ["written", "written while open", "replaced", "in a new directory"])
 def test_the_size_from_stat_is_that_of_the_content_that_an_open_then_gets(here, root, how):
     """`git add` and `tarfile` read as much as `stat` says."""
