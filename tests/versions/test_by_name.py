@@ -9,6 +9,8 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.register import Register
 from tenfold.client.history import rewinding
 from tenfold.errors import RefusedError
+from tenfold.format import pointer
+from tenfold.format.sections import Tag
 from tenfold.protocol.file import keeping
 from tests.versions.helpers import contents, later, moment, on_device, settled, texts, tree
 from tests.versions.test_keeping import publish
@@ -293,10 +295,7 @@ async def test_what_a_fast_clock_made_is_dated_by_when_it_got_its_name(world, gr
     assert await texts(root / path) == before
 
 
-NO_START = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing leads to the first of those files")
-
-
-@pytest.mark.parametrize("first_days", [2, pytest.param(0, marks=NO_START)])
+@pytest.mark.parametrize("first_days", [2, 0])
 @on_device()
 async def test_a_final_removal_also_erases_the_files_whose_turns_have_given_way(world, grid, first_days, monkeypatch):
     monkeypatch.setattr(keeping, "MAX_VERSIONS", 3)
@@ -309,6 +308,43 @@ async def test_a_final_removal_also_erases_the_files_whose_turns_have_given_way(
     await settled()
     await path.remove(final=True)
     assert not [one for cap in caps for one in await grid.file(cap).past.own() if one.has_content]
+
+
+@pytest.mark.parametrize("source", ["tmp", "d/tmp"])
+@pytest.mark.parametrize("linked", [None, 0, 2, 5])
+@on_device()
+async def test_forgetting_erases_unlisted_turns_and_spares_a_file_that_lives_on(
+    world, grid, source, linked, monkeypatch
+):
+    monkeypatch.setattr(keeping, "MAX_VERSIONS", 3)
+    root, caps = await tree(grid, "f", "d/other"), []
+    for number in range(9):
+        await (root / source).create(b"%d" % number)
+        await (root / source).rename(root / "f")
+        if number == linked:
+            await (root / "link").link(root / "f")
+        else:
+            caps.append((await (root / "f").entry()).cap)
+        await asyncio.sleep(5)
+    if linked is not None:
+        await (root / "link").put(b"edited")
+    await settled()
+    await (await (root / "f").open()).forget_history()
+    assert not [one for cap in caps[:-1] for one in await grid.file(cap).past.own() if one.has_content]
+    assert (await texts(root))["f"] == b"8"
+    if linked is not None:
+        assert await contents(await (root / "link").open()) == [b"%d" % linked, b"edited"]
+
+
+@on_device()
+async def test_only_the_names_cap_opens_a_replaced_files_predecessor(world, grid):
+    path, caps = await tree(grid, "f") / "f", []
+    for number in range(3):
+        await save(path, b"%d" % number)
+        caps.append((await path.entry()).cap)
+    (name,) = (await path.entry()).pointers
+    (header,) = [one.header for one in await grid.file(caps[1]).past.own() if one.header.section(Tag.PREDECESSOR)]
+    assert [pointer.predecessor(header, cap) for cap in (name, *caps[1:])] == [caps[0], None, None]
 
 
 @on_device()

@@ -13,6 +13,7 @@ from tenfold.format.statements import Header
 from tenfold.format.verdict import Ticket, veil
 
 _CHECK_BYTES = 8
+PREDECESSOR_BYTES = _CHECK_BYTES + KEY_BYTES
 _OPEN = struct.Struct(f">{KEY_BYTES}sQ{_CHECK_BYTES}s{KEY_BYTES}s{KEY_BYTES}s")
 _TICKET = struct.Struct(f">{KEY_BYTES}s{KEY_BYTES}s{_CHECK_BYTES}s")
 
@@ -61,6 +62,20 @@ def verdict_cap(header: Header, cap: Cap) -> Cap | None:
     index, secret, _ = _TICKET.unpack_from(heir)
     key = WriteCap(_mask(cap, index, secret)) if isinstance(cap, WriteCap) else None
     return key if key and key.index == index else VerifyCap(index)
+
+
+def naming_predecessor(name: WriteCap, ended: WriteCap) -> bytes:
+    """The section `PREDECESSOR`. Only the name's pointer opens it, since a file's own caps must not reach back."""
+    start = ended.index[:_CHECK_BYTES]
+    return start + _mask(name, start, ended.body)
+
+
+def predecessor(header: Header, name: WriteCap) -> WriteCap | None:
+    """The last file that had ended under this pointer's name when the file with this header was replaced."""
+    if len(section := header.section(Tag.PREDECESSOR)) != PREDECESSOR_BYTES:
+        return None
+    cap = WriteCap(_mask(name, start := section[:_CHECK_BYTES], section[_CHECK_BYTES:]))
+    return cap if cap.index.startswith(start) else None
 
 
 def is_closed(header: Header) -> bool:

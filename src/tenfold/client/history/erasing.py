@@ -1,17 +1,28 @@
 """Erasing the history of a file that was deleted only because another was renamed over it, and what erasing leaves.
 
 Such a deletion has a history section, so holders keep the file's versions. A later deletion without one ends that.
+
+A name's pointer lists those files, but keeps only so many versions. So each also names the one before it. Versions
+expire oldest first, which leaves that chain whole for as long as there is anything to erase.
 """
 
+from contextlib import suppress
+
 from tenfold.base.times import show_time
+from tenfold.base.waiting import together
+from tenfold.client.history.listing import Past
 from tenfold.client.read.finder import Finder
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.author import Author
-from tenfold.format.caps import WriteCap
+from tenfold.errors import BygoneError, NotFoundError
+from tenfold.format import pointer
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file import holding, twins
 from tenfold.protocol.wire.features import PROTOCOL_6
+
+_FILES_AT_ONCE = 16
 
 
 def still_held(peers: Peers) -> str:
@@ -30,3 +41,24 @@ async def erase_if_deleted(cap: WriteCap, finder: Finder, announcer: Announcer) 
             header = Author(finder, cap.signer).sign_deletion(header.sequence + twins.SPAN)
         await announcer.make_final(cap.signer, header)
     return header
+
+
+async def unlisted_predecessors(name: Past, listed: list[Cap]) -> list[Cap]:
+    """The files that have ended under a pointer's name besides those that it lists, each ahead of its successor."""
+
+    async def before(cap: Cap) -> Cap | None:
+        with suppress(NotFoundError, BygoneError):
+            versions = await name._replace(cap=cap).own()
+            return next(filter(None, (pointer.predecessor(one.header, name.cap.write_cap()) for one in versions)), None)
+        return None
+
+    name = name._replace(with_expired=True)
+    if not (len(listed) > 1 and any(one.names_unlisted for one in await name.own())):
+        return []
+    level, found, seen = listed, list[Cap](), {name.cap, *listed}
+    while level:
+        earlier = await together(map(before, level), min(len(level), _FILES_AT_ONCE))
+        level = [cap for cap in dict.fromkeys(earlier) if cap and cap not in seen]
+        seen.update(level)
+        found += level
+    return found[::-1]

@@ -261,6 +261,7 @@ async def decide(session: Session, plan: Plan) -> None:
 
     async def section(draft: Draft) -> bytes:
         await _check_open(session, plan, copies, draft)
+        _note_predecessor(draft, plan.old, plan.cap)
         return plan.section
 
     if plan.decider:  # The file lives on, and this name must not make its other one spare.
@@ -290,6 +291,12 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
             await session.file(plan.cap).edit(add, itself=True)
     except GONE:
         raise CalledOffError(plan.old.name) from None
+
+
+def _note_predecessor(draft: Draft, old: Entry, cap: Cap) -> None:
+    """For the save that makes a file a pointer. See `history/erasing.py`."""
+    if cap == old.cap:
+        draft.sections[Tag.PREDECESSOR] = old.predecessor
 
 
 async def _check_open(session: Session, plan: Plan, copies: LinkCopies, draft: Draft) -> None:
@@ -382,7 +389,7 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
         succession = Succession(leads_on=True, ended=False, turn=max(old.turn, heir.turn))
     elif ticket and _is_file(old):
         for cap in old.caps:
-            if renaming.has_passed(section := await _fulfil(rows.session, cap, ticket), heir):
+            if renaming.has_passed(section := await _fulfil(rows.session, old, cap, ticket), heir):
                 succession = await turn_pointers(rows.session, old, heir, cap, section)
                 break
     if succession:
@@ -407,7 +414,7 @@ async def trash(rows: "Rows", entry: Entry, fingerprint: int, how: How = How.REM
     await rows.trash(entry.but(fingerprint=fingerprint), how=how)
 
 
-async def _fulfil(session: Session, cap: Cap, ticket: Ticket) -> bytes:
+async def _fulfil(session: Session, old: Entry, cap: Cap, ticket: Ticket) -> bytes:
     """Makes a file the pointer that it has announced for this move. Returns the pointer that it is then, if any."""
     announced = b""
 
@@ -416,6 +423,7 @@ async def _fulfil(session: Session, cap: Cap, ticket: Ticket) -> bytes:
         assert draft.snapshot
         if not (announced := pointer.announced(header := draft.snapshot.header, ticket.number)):
             raise _Needless(header.section(Tag.SUCCESSOR))
+        _note_predecessor(draft, old, cap)
         return announced
 
     try:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from tenfold.client.directory.entry import MAX_POINTERS, Entry, Renaming
 from tenfold.client.directory.names import fold
 from tenfold.format import pointer
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 
@@ -103,7 +103,14 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
     pointers = tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS]
     was = heir.was or (() if heir.may_be_known or heir.register else old.was)
     heir = heir.but(pointer_given=heir.pointer_given or old.pointer_given or old.given)
-    return heir.but(pointers=pointers, turn=succession.turn, was=was)
+    return heir.but(pointers=pointers, turn=succession.turn, was=was, predecessor=_predecessor(old, succession))
+
+
+def _predecessor(old: Entry, succession: Succession) -> bytes:
+    """A file that lives on under another name is passed over, so that this name keeps no key of it."""
+    if succession.ended and old.pointers and isinstance(name := old.pointers[0], WriteCap):
+        return pointer.naming_predecessor(name, old.write_cap)
+    return old.predecessor
 
 
 def _last_turn(header: Header) -> int:
