@@ -203,6 +203,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [A review of the design of 0.2.0](design-review.md)
 - [A second reading against the threat model](security-reading.md)
 - [Promises that had weakened](weakened-promises.md)
+- [The older tests that 0.8.0 changed or removed](tests-replaced-for-0-8.md)
 
 ## Figures of earlier releases
 

@@ -16,6 +16,14 @@ def plain_moves(monkeypatch):
     monkeypatch.setattr(path, "shares_left", nothing)
 
 
+@pytest.fixture(params=["with copies", "plain"])
+def both_kinds_of_moves(request):
+    """Runs a test on the product as it is, and again with `plain_moves`."""
+    if request.param == "plain":
+        request.getfixturevalue("plain_moves")
+    return request.param
+
+
 @pytest.fixture
 def no_notices(monkeypatch):
     """Nothing that is removed refuses saves, as if each remover had been killed just before it saw to that."""

@@ -54,7 +54,8 @@ def pick(rng, top, caps, found):
         if not start:
             return top, path
         cap = found[path[:start]].cap
-        return (top, ("links", names[cap], *path[start:])) if rng.random() < 0.5 else (cap, path[start:])
+        by_link = cap in names and rng.random() < 0.5  # No link leads to the copy that a move out of a share makes.
+        return (top, ("links", names[cap], *path[start:])) if by_link else (cap, path[start:])
 
     places = [path for path, entry in found.items() if entry.cap in names]
     source = rng.choice(places if rng.random() < 0.85 else [path for path in found if path != ("links",)])

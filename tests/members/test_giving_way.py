@@ -126,6 +126,18 @@ async def test_a_removed_directory_does_not_give_way_to_a_save_into_it(size):
     assert await home.trash() == ["project"]
 
 
+@pytest.mark.parametrize("size", [0, 600_000, 900_000])
+async def test_a_save_into_a_removed_directory_at_a_full_quota_is_refused_and_deletes_nothing(size):
+    first = "mkdir project", "alias work project", "put project/plan text", "fill junk 700000"
+    home = await Household.make(*first, "rm-r project", "rm junk")
+    leave_room(home, "ann", 0)
+    stored = home.world.stored
+    assert isinstance(await home.run(f"fill work:day {size}"), RefusedError)
+    assert await home.trash() == ["project", "junk"] and home.world.stored == stored
+    await home.do("restore project")
+    assert await home.files() == {"project/plan": "text"}
+
+
 async def test_a_file_that_has_a_name_in_use_gives_no_room():
     first = "fill film 2000000", "put letter text", "rm letter", "mkdir best", "ln film best/film", "rm-r best"
     home = await Household.make(*first)

@@ -73,7 +73,7 @@ class TestHardLinks:
         await home.do("restore d/f")
         assert (await home.files())["d/f"] == "one"
 
-    @pytest.mark.usefixtures("plain_moves")
+    @pytest.mark.usefixtures("both_kinds_of_moves")
     async def test_it_comes_back_after_its_other_name_has_moved(self):
         home = await Household.make(*TREE, "ln d/f twin", "rm twin", "mv d/f f", "restore twin", "final f")
         assert (await home.files())["twin"] == "one"

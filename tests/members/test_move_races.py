@@ -100,7 +100,7 @@ async def test_a_directory_is_not_moved_into_itself_through_a_link_or_an_alias(c
     await forest.assert_all_can_be_freed()
 
 
-@pytest.mark.usefixtures("plain_moves")
+@pytest.mark.usefixtures("both_kinds_of_moves")
 @pytest.mark.parametrize("filed", [False, True])
 async def test_a_directory_is_not_moved_into_one_that_is_in_its_trash(filed):
     forest = await Forest.make(0)
@@ -139,7 +139,7 @@ async def test_a_link_does_not_take_the_place_of_the_empty_directory_that_it_lea
     ],
     ids="; ".join,
 )
-@pytest.mark.usefixtures("plain_moves")
+@pytest.mark.usefixtures("both_kinds_of_moves")
 async def test_moves_into_each_other_drop_nothing_and_leave_no_ring(commands, cut):
     succeeded = 0
     for seed in range(60):
@@ -150,7 +150,7 @@ async def test_moves_into_each_other_drop_nothing_and_leave_no_ring(commands, cu
     assert succeeded > 20
 
 
-@pytest.mark.usefixtures("plain_moves")
+@pytest.mark.usefixtures("both_kinds_of_moves")
 async def test_a_move_that_died_does_not_stand_in_the_way_of_the_opposite_one():
     for steps in itertools.count():
         forest = await Forest.make(steps)
@@ -174,7 +174,7 @@ async def test_a_row_that_a_dead_move_left_does_not_close_a_ring():
             break
 
 
-@pytest.mark.usefixtures("plain_moves")
+@pytest.mark.usefixtures("both_kinds_of_moves")
 @pytest.mark.parametrize("seed", range(40))
 async def test_random_histories(seed):
     forest = await Forest.make(seed)
@@ -223,10 +223,11 @@ async def test_renaming_back_during_an_unfinished_move_takes_effect(name, by_way
     assert confirmed > 50
 
 
-@pytest.mark.usefixtures("plain_moves")
 @pytest.mark.parametrize(("move", "kept"), [("mv a/d b/d", b"df"), ("mv d:f b/f", b"f"), ("ln a/a.txt b/a.txt", b"a")])
 @pytest.mark.parametrize("final", [False, True])
-async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gone(move, kept, final):
+async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gone(
+    move, kept, final, both_kinds_of_moves
+):
     outcomes = set()
     for seed in range(200):
         forest = await Forest.make(seed)
@@ -240,7 +241,8 @@ async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gon
         assert left == kept if error is None or isinstance(error, OutcomeUnknownError) else not left
         outcomes.add(left)
         await forest.assert_all_can_be_freed()
-    assert outcomes == {kept, b""} if final else kept in outcomes
+    if both_kinds_of_moves == "plain":  # A copy can take longer than the removal ever waits.
+        assert outcomes == {kept, b""} if final else kept in outcomes
 
 
 @pytest.mark.parametrize("cut", [0, 0.5])

@@ -28,6 +28,11 @@ def test_on_simulated_servers(seed):
     assert check(Simulated, seed)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_with_copies_on_simulated_servers(seed):
+    assert check(Simulated, seed, copies=True)
+
+
 @pytest.mark.parametrize("first", range(0, 100, 25))
 def test_with_copies_for_what_leaves_a_share(first):
     assert {verb for seed in range(first, first + 25) for verb in check(InMemory, seed, copies=True)} >= {*MOVES}

@@ -88,6 +88,25 @@ def test_a_local_grid_starts_its_servers_on_whatever_their_folders_hold(make_gri
     assert any(other_disk.iterdir())
 
 
+def test_eight_disks_that_are_put_back_lose_nothing_since_nothing_was_saved_without_them(make_grid):
+    grid, missing = make_grid(), range(8)
+    old = grid.cli("put", "-", stdin=b"old").text
+    grid.cli("repair", old)
+    grid.kill(*missing)
+    disks = [grid.snapshot(index) for index in missing]
+    grid.wipe(*missing)
+    grid.start(*missing)
+    wait_for(lambda: "declare-lost" in grid.cli("status", code=None).text)
+    assert grid.cli("put", "-", stdin=b"new", code=None).returncode in (3, 5)
+
+    grid.kill(*missing)
+    for index, disk in enumerate(disks):
+        grid.restore(index, disk)
+    grid.start(*missing)
+    new = grid.cli("put", "-", stdin=b"new").text
+    assert [grid.cli("get", cap).text for cap in (old, new)] == ["old", "new"]
+
+
 def test_new_files_wait_for_the_declaration_and_a_folder_that_returns_later_is_only_salvage(make_grid):
     grid, missing = make_grid(), range(8)
     old = grid.cli("put", "-", stdin=b"old").text

@@ -204,10 +204,14 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
     assert set(traffic.messages) <= idle
 
 
+SLOW_START = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends before its window has widened")
+
+
+@pytest.mark.parametrize("mebibytes", [pytest.param(8, marks=SLOW_START), 12])
 @simulated(converges=False)
-async def test_a_rebuild_keeps_little_in_flight_while_it_would_delay_members(world):
+async def test_a_rebuild_keeps_little_in_flight_while_it_would_delay_members(world, mebibytes):
     device = world.device()
-    large, small = await device.create(world.random.randbytes(12 * MIB)), await device.create(b"x")
+    large, small = await device.create(world.random.randbytes(mebibytes * MIB)), await device.create(b"x")
     await restored(world, large)
     server = world.servers[0]
     server.latency_s = 0.02

@@ -49,11 +49,8 @@ class Edited:
         return self.world.hold(Look, GetHashes, Supply, sources=self.world.servers)
 
 
-@pytest.mark.parametrize("history", [False, True])
-@pytest.mark.parametrize("vanished", [4, 6])
-@simulated(servers=16, group_bits=0)
-async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanished, history):
-    world.old_files = not history
+async def save_while_stand_ins_fetch(world, vanished):
+    """Returns the most bytes that one of them fetches for the file of 32 MiB."""
     edited = await Edited.of(world, 32 * MIB)
     for server in world.servers:
         server.bandwidth_bytes_s = 400_000
@@ -73,8 +70,22 @@ async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanis
         server.kill()
     await restored(world, edited.file, limit_s=900)
     stand_ins = [server for server in world.servers if server.server and server not in edited.holders]
-    fetched = max(server.server.repair.stats().fetched_bytes for server in stand_ins)
-    assert fetched <= budget(32 * MIB) or (history and fetched < 64 * MIB)  # Earlier versions count too.
+    return max(server.server.repair.stats().fetched_bytes for server in stand_ins)
+
+
+@pytest.mark.parametrize("history", [False, True])
+@pytest.mark.parametrize("vanished", [4, 6])
+@simulated(servers=16, group_bits=0)
+async def test_a_save_does_not_wait_for_stand_ins_to_fetch_the_file(world, vanished, history):
+    world.old_files = not history
+    fetched = await save_while_stand_ins_fetch(world, vanished)
+    assert fetched <= budget(32 * MIB) or (history and fetched < 64 * MIB)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with history, one fetches half as much again")
+@simulated(servers=16, group_bits=0)
+async def test_a_stand_in_fetches_little_more_than_a_file_whose_earlier_versions_differ_little(world):
+    assert await save_while_stand_ins_fetch(world, 6) <= budget(32 * MIB)
 
 
 @simulated()

@@ -72,6 +72,13 @@ async def test_appenders_in_an_outage_do_not_keep_each_other_trying(world, devic
     await asyncio.gather(*(gives_up_in_time(world, file.cap, errors=errors) for _ in range(devices)))
 
 
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="a rival could still save what one has posted")
+@simulated(seeds=range(2))
+async def test_five_appenders_in_an_outage_all_learn_that_nothing_was_saved(world):
+    file = await without_four(world)
+    await asyncio.gather(*(gives_up_in_time(world, file.cap) for _ in range(5)))
+
+
 @simulated(servers=14, group_bits=0, seeds=range(2))
 async def test_nor_do_those_who_reach_seven_holders_and_too_few_of_the_council(world):
     file = await world.device().create(b"_")

@@ -147,11 +147,12 @@ async def test_a_writer_that_dies_after_saving_above_a_deletion_leaves_no_charge
     assert isinstance(await outcome((await world.device().open(file.cap)).read()), DeletedError)
 
 
+@pytest.mark.parametrize("history", [False, True])
 @pytest.mark.parametrize("saved", [False, True])
 @simulated(servers=11, group_bits=0)
-async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(world, saved):
+async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(world, saved, history):
     """The holder returns empty, and gets only a version that overwrites the chunk which the stand-in has."""
-    world.old_files = True  # With history, the stand-in would also wait until the holder has the earlier versions.
+    world.old_files = not history  # With history, the stand-in also waits until the holder has the earlier versions.
     file = await world.device().create(world.random.randbytes(2 * CHUNK_BYTES))
     holders = world.holders(file)
     [stand_in] = set(world.servers) - set(holders)
@@ -184,7 +185,7 @@ async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(wo
     starved.lift()
     unfilled = world.hold(Supply, Fetch, sources=[holder])  # It has begun an empty copy of the saved version.
     await asyncio.sleep(120)
-    assert (copy in (await stand_in.state(file.cap.index)).copies) is not saved
+    assert (copy in (await stand_in.state(file.cap.index)).copies) is (history or not saved)
     unfilled.lift()
     await asyncio.sleep(120)
     assert copy not in (await stand_in.state(file.cap.index)).copies

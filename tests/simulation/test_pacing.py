@@ -36,6 +36,16 @@ async def test_a_lasting_partial_cut_moves_less_than_a_slot_a_second(world, spli
     assert 0 < len(await moves(world, servers[20], file, 40)) < 40
 
 
+@pytest.mark.parametrize("split", [2, 19, 23])
+@simulated(servers=14, group_bits=0)
+async def test_a_partial_cut_that_leaves_each_side_under_ten_servers_moves_no_slot(world, split):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(5)
+    servers = random.Random(split).sample(world.servers, 14)
+    world.network.partition(servers[:5], servers[5:11])
+    assert not await moves(world, servers[13], file, 40)
+
+
 @simulated(servers=24, group_bits=0, seeds=range(2))
 async def test_returning_holders_get_their_slots_back_a_second_apart(world):
     file = await world.device().create(b"old")

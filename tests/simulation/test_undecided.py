@@ -6,10 +6,10 @@ import pytest
 
 from tenfold.client.api.health import repair
 from tenfold.errors import ConflictError
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Report, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.server.repair.service import TICK_S
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
@@ -34,8 +34,8 @@ async def timed_read(world, file):
 
 
 def is_in_time(took_s, reached):
-    """If four to six had a version in time, a read waits for the holders to fence it, which takes up to three ticks."""
-    return 1 <= took_s < 3 * TICK_S + 1 if 4 <= reached < 7 else took_s < 1
+    """If four to six had a version in time, a read waits for their fences, and until its writer is overdue."""
+    return 0 <= took_s - (LATE_S if 4 <= reached < 7 else 0) < 1
 
 
 @pytest.mark.parametrize("restart", [False, True])

@@ -156,6 +156,18 @@ async def test_a_shares_files_are_kept_at_each_stage_of_a_freeing_that_gives_no_
     assert b.status()["state"] != "synced" or b.status()["bin"]["files"] == len(THEIRS)
 
 
+async def test_a_freed_shares_files_are_kept_however_much_is_added_afterwards(a, live, shared, untold):
+    await free_untold(live, shared.cap(), "dropped")
+    a.write(new := {f"ledgers/{number}": b"new" for number in range(3)}), a.once(), a.once()
+    assert kept_by(a) == ALL | new
+
+
+async def test_a_freed_shares_files_are_kept_if_the_freeing_spares_most_of_it(a, live, shared, untold):
+    a.write(late := {f"ledgers/{name}": b"late" for name in "xyz"}), a.once()
+    await free_untold(live, shared.cap(), "dropped", spared="xyz")
+    assert "cannot give back" in a.once() and kept_by(a) == ALL | late
+
+
 @pytest.mark.parametrize("survivor", ["sums", "2026"])
 async def test_a_freed_shares_files_are_kept_beside_a_file_that_a_late_save_has_spared(
     a, live, shared, untold, survivor

@@ -52,5 +52,5 @@ async def test_a_burst_of_rewrites_leaves_a_version_from_before_it_however_that_
 async def test_a_restore_leaves_what_has_been_unshared_since_in_its_place(world, grid, name):
     root, texts, before = await two_days_old(world, grid, ["d/a", "b"], 100)
     await (root / name).unshare()
-    await root.restore_to(before, partial=True)
+    await root.restore_to(before)
     assert await read(root, texts) == texts
