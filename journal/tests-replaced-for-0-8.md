@@ -33,6 +33,10 @@ fails all three if its simulator has every feature on, as its new grids had.
 | `repair/test_catching_up.py`, little in flight | Beside reads that do not queue, a rebuild of 8 MiB has over three narrowest windows in flight | 2.6, exactly as in 0.7.0, with or without history. 12 MiB passes. That is a bound on speed. The bound that protects members is unchanged |
 | `simulation/test_giving_up.py`, rivals | Every appender in an outage gets "unavailable" | Of 5 or 20, some get "outcome unknown", having posted their appends. The time limit is unchanged, and writers still get "unavailable" |
 
+One more is new in this release. In `simulation/test_never_older.py`, a reader got a version under a rival's claim in
+under 4 s, while its holders could not reach each other. They must now fence it first, so the script lets them talk, and
+allows 20 s. The rule on reads forces the fences but not that wait, and the old limit stays as a strict `xfail`.
+
 ## Forced by a rule
 
 | Rule | Tests | Why the replacement is enough |
@@ -40,7 +44,7 @@ fails all three if its simulator has every feature on, as its new grids had.
 | Too few cannot change holders | `test_pacing` (21 servers for 14), `test_staying` (14 for 13), `test_stolen_keys` (eight keys for four), `test_two_grids` | With the old sizes no slot may move, and four keys forge nothing. The old cut of 14 servers is back, and asserts that no slot moves |
 | A read shows only what stays | `test_staying`, `test_never_older`, `test_fences`, `test_refused_edits`, `test_reading`, `test_staying_model`, `test_three_twins`, `cluster/test_quorums.py` | They demand "unavailable" first, and mostly the content once seven answer. Two old demands stay as `xfail`. `simulation/staying.py` excuses less |
 | The same | One script each of `test_twins` and `test_undecided`, `model/triplets.py`, the planted bug `no-record-of-grants` | They withhold or assume fences, which would otherwise hide the rule under test. New scripts run with fences |
-| An era begins on a person's word | `test_carried_shares`, `test_eras`, `test_repeated_losses`, `test_server_limits`, the audit's `disks_return` | Nothing is saved while the disks are missing. After a declaration an old file is unavailable, and never old |
+| An era begins on a person's word | `test_carried_shares`, `test_eras`, `test_repeated_losses`, `test_server_limits`, the error that a planted bug gives in `test_early_votes`, the audit's `disks_return` | Nothing is saved while the disks are missing. After a declaration an old file is unavailable, and never old |
 | Nothing is saved into a trash | The tests with `no_notices`, `mount/test_trash.py` | Without the fixture, those that fail do so because the save is refused. With it they test the fallback, with unchanged assertions. `members/test_leaving_shares.py` tests the refusal |
 | No key leaves a share | The other tests with `plain_moves` | They are about moves that keep keys, which private moves still do |
 | What cannot be shown right fails | The added `partial=True` | It gives the old behaviour, and the assertions stay. Of 46 cases run without it, 41 failed. Three others share a function with a case that needs it, and two are restored above |
@@ -70,7 +74,7 @@ fails all three if its simulator has every feature on, as its new grids had.
 
 ## Not judged
 
-- Changes after 1f127bea, and the new test files, but for the few that are named here.
+- Changes after 1f127bea other than 492b0309, and the new test files, but for the few that are named here.
 - Whether `model/holding.py` covers all that `model/guarding.py` did.
 - Asking former holders back after an era. It still serves disks that 0.7.0 carried shares for, and only
   `model/recalls.py` tests it. The script with one holder that denies having its disk back is gone too.
