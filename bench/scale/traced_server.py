@@ -19,6 +19,10 @@ from tenfold.server.serving.connection import Connection
 from tenfold.store.store import Store
 
 TRACE_FOLDER = os.environ.get("TENFOLD_TRACE", "")
+"""Shows what saves wait for. It is off because tracing takes processor time from the run that it measures.
+
+Set it before choosing what to speed up, and after each large change: see journal/where-the-time-goes.md.
+"""
 _KINDS = {Write: "write", Announce: "notice", Propose: "claim"}
 _ONE_IN = 10
 
