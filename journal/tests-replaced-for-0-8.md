@@ -72,9 +72,16 @@ allows 20 s. The rule on reads forces the fences but not that wait, and the old 
 | `save-deletes-its-own-directory` | It saves into a removed directory, which is refused | `members/test_giving_way.py`: `test_a_removed_directory_that_has_an_alias_does_not_give_way` has its steps, with `no_notices`. No test had the refusal at a full quota, so `test_a_save_into_a_removed_directory_at_a_full_quota_is_refused_and_deletes_nothing` is new. Both run in memory, where the script had real servers |
 | `putting-disks-back-loses-new-files` | It needs a new file while eight disks are missing, which is refused | `simulation/test_returning_disks.py::test_nothing_is_saved_until_the_disks_are_back_and_then_nothing_is_lost`. On real processes only the audit did that, with seven disks, so `operations/test_new_disks.py::test_eight_disks_that_are_put_back_lose_nothing_since_nothing_was_saved_without_them` is new |
 
+## Changes after that review
+
+A second review read those, the restored tests included, and ran none. It found no test weaker without need, and two gaps.
+
+- In `members/test_against_disk.py` every directory that the commands make is now a share. So only fsspec and WebDAV still show there that a move out of a private directory keeps hard links.
+- The added run with copies of the "whole or gone" test in `members/test_move_races.py` would pass even if no move ever succeeded.
+
 ## Not judged
 
-- Changes after 1f127bea other than 492b0309, and the new test files, but for the few that are named here.
+- The new test files, but for the few that are named here.
 - Whether `model/holding.py` covers all that `model/guarding.py` did.
 - Asking former holders back after an era. It still serves disks that 0.7.0 carried shares for, and only
   `model/recalls.py` tests it. The script with one holder that denies having its disk back is gone too.
