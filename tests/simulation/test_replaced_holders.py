@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.compare_messages import GetStates
+from tenfold.protocol.wire.group_messages import Invite
 from tests.simulation.world import simulated
 
 
@@ -46,3 +47,19 @@ async def test_a_save_that_begins_while_stand_ins_catch_up_waits_for_them(world)
     world.loop.call_later(27, world.hold(GetStates).release)
     await asyncio.sleep(8)
     await (await world.device().open(file.cap)).write(0, b"edit")
+
+
+@simulated(servers=22, group_bits=0)
+async def test_calls_from_replaced_holders_do_not_make_the_survivors_think_that_they_cannot_call_out(world):
+    file = await world.device().create(b"minutes")
+    await asyncio.sleep(10)
+    holders = world.holders(file)
+    for server in holders[:4]:
+        server.kill(power=True)
+    await asyncio.sleep(60)
+    world.hold(Invite)
+    for server in holders[:4]:
+        server.start()
+    for _ in range(40):
+        await asyncio.sleep(1)
+        assert not any(server.server.membership._heartbeat.cannot_call for server in holders[4:])
