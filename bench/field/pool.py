@@ -3,7 +3,7 @@
 python -m bench.field.pool [--servers 15 30] [--away 0 1 2] [--mix new aged] [--seeds 41 42 43] [PEAK'S OPTIONS]
 
 The load grows with the servers. Runs go side by side where the cores allow: 8 for 15 servers, and 16 for 30.
-Each takes two to three minutes. Cells are median/p99, in ms or in floors.
+Each takes two to three minutes. Cells are median/p99, in ms or in floors. A line for each run follows the pooled one.
 Servers put earlier versions away a minute after a save, so only `--seconds 90` or more includes that work.
 """
 
@@ -24,7 +24,14 @@ from bench.field.rows.peak import against, rows
 from bench.field.workload import MIXES
 from bench.figures import summary
 
-_COLUMNS = {"save": "save", "read": "read", "new device": "visit, save with no cache", "directory": "directory change"}
+SLOW_SAVE_S = 0.35
+_COLUMNS = {
+    "save": "save",
+    "read": "read",
+    "new device": "visit, save with no cache",
+    "its read": "visit, small read with no cache",
+    "directory": "directory change",
+}
 
 
 def run(folder, servers, away, mix, seed, others):
@@ -73,15 +80,27 @@ def in_floors(floor, operations):
     return "{p50_x:.2f}/{p99_x:.2f}".format(**against(floor, operations)) if operations else "-"
 
 
+def slow_share(saves):
+    return f"{100 * sum(save.wait_s > SLOW_SAVE_S for save in saves) / len(saves):.1f}%" if saves else "-"
+
+
+def print_line(name, runs):
+    """Returns their small saves."""
+    floor, chosen, amiss = pooled(runs)
+    saves = chosen["save"]
+    cells = [name, in_ms(floor), in_ms(summary(save.wait_s for save in saves)), slow_share(saves)]
+    print(" | ".join([*cells, *(in_floors(floor, chosen[row]) for row in _COLUMNS.values())]), listed(amiss))
+    return saves
+
+
 def report(runs_by_setting):
-    print(" | ".join(["servers hung mix", "floor ms", "save ms", *_COLUMNS]))
+    print(" | ".join(["servers hung mix", "floor ms", "save ms", f"over {SLOW_SAVE_S * 1e3:.0f} ms", *_COLUMNS]))
     groups = defaultdict(list)
     for (servers, away, mix), runs in runs_by_setting.items():
-        floor, chosen, amiss = pooled(runs)
-        cells = [f"{servers} {away} {mix:4}", in_ms(floor), in_ms(summary(save.wait_s for save in chosen["save"]))]
-        print(" | ".join([*cells, *(in_floors(floor, chosen[row]) for row in _COLUMNS.values())]), listed(amiss))
-        for group, saves in causes.groups_of(chosen["save"]).items():
+        for group, saves in causes.groups_of(print_line(f"{servers} {away} {mix:4}", runs)).items():
             groups[f"{mix}, {group}"] += saves
+        for kept in runs if len(runs) > 1 else ():
+            print_line(f"  seed {kept.name.rpartition('-')[2]}", [kept])
     for name, saves in groups.items():
         steps = "" if "first" in name else f"; ms: {listed(causes.steps_ms(saves)).lower()}"
         print(f"{name}: %: {listed(causes.percentages(saves))}{steps}")
