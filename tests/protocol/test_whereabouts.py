@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
 from tenfold.net import names
+from tenfold.protocol.membership.addresses import Ways
 from tenfold.protocol.wire.status_messages import Reached
 from tenfold.server.membership.whereabouts import Whereabouts
 from tests.net.wire import wired
@@ -90,3 +92,18 @@ async def test_a_name_for_the_address_that_peers_see_is_kept_untried(wire, monke
     monkeypatch.setattr(names, "resolve", resolve)
     assert await moves_in_an_hour(peers := BusyPeers([False]), "home.example:7") == expected
     assert bool(peers.asked) == bool(expected)
+
+
+@pytest.mark.parametrize(("introducer", "expected"), [(b"another", NEW), (b"this", HOME)])
+@wired()
+async def test_its_inside_address_is_news_unless_it_has_introduced_the_peer(wire, introducer, expected):
+    peers = Peers({NEW})
+    peers.key, peers.book = b"this", SimpleNamespace(ways=lambda _: Ways(introducers=(introducer,)))
+    whereabouts = Whereabouts(peers, HOME, lambda: None)
+    whereabouts.set_ways(Ways(outside=HOME, inside=NEW))
+    running = asyncio.create_task(whereabouts.run())
+    for origin, number in itertools.product(["192.0.2.1", "192.0.2.2"], range(9)):
+        whereabouts.hear(bytes([number]), origin)
+    await asyncio.sleep(60)
+    assert whereabouts.address == whereabouts.public_address() == expected
+    running.cancel()

@@ -74,8 +74,13 @@ class Whereabouts:
         return self._local.book.roster.by_key[self._local.key].address
 
     def hear(self, key: bytes, origin: str) -> None:
-        """A peer that this server has introduced to itself sees it at its inside address, which says nothing."""
-        if (host := _host(origin)) in ("", self.ways.inside.rpartition(":")[0]):
+        """A peer that this server has introduced to itself sees it at its inside address, which says nothing.
+
+        From other peers that address is news: just after a move, the server takes its new address for an inside one.
+        """
+        host = _host(origin)
+        is_inside = host == self.ways.inside.rpartition(":")[0]
+        if not host or (is_inside and self._local.key in self._local.book.ways(key).introducers):
             return
         self._told.pop(key, None)
         others = list(self._told.items())[1 - TOTAL_SHARES :]
