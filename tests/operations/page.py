@@ -12,9 +12,9 @@ HOSTILE_NAME = '<img src=x onerror=alert(1)>"&amp;</table>'
 
 
 @contextlib.contextmanager
-def status_page(grid):
+def status_page(grid, *options):
     [port] = ports.reserve_new(grid.folder, 1)
-    command = [*TENFOLD, "status", "--serve", f"127.0.0.1:{port}", "--home", grid.home]
+    command = [*TENFOLD, "status", "--serve", f"127.0.0.1:{port}", "--home", grid.home, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             said = process.stdout.readline()

@@ -8,6 +8,7 @@ import msgspec
 
 from tenfold.admin.census import Census
 from tenfold.admin.groups import counted, has_no_room, no_room_advice
+from tenfold.admin.notifying import Notifier
 from tenfold.admin.overview import Overview, Stocktake, take_stock
 from tenfold.admin.status_page.render import verdict, warnings
 from tenfold.admin.status_page.serve import serve
@@ -17,7 +18,7 @@ from tenfold.cli.table import print_table
 from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
-from tenfold.errors import UnavailableError
+from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.crypto import tagged_hash
 from tenfold.protocol.audit.naming import REMEMBERED_DAYS
 from tenfold.protocol.membership.approvals import has_own_key, needs_approval
@@ -38,18 +39,33 @@ def add_status(parser: argparse.ArgumentParser) -> None:
         metavar="HOST:PORT",
         help=f"serve a live page and metrics for Prometheus, at a secret address (default: {PAGE_ADDRESS})",
     )
+    parser.add_argument(
+        "--notify",
+        metavar="COMMAND",
+        help="with --serve: run this shell command at the start, on danger and once a week, with a report as its input",
+    )
     add_home(parser)
     parser.set_defaults(run=_status)
 
 
 async def _status(arguments: argparse.Namespace) -> int:
+    if arguments.notify is not None and not (arguments.serve and arguments.notify.strip()):
+        raise BadInputError("--notify needs a command, and --serve")
+    notifier = Notifier(arguments.notify) if arguments.notify else None
     device = load_device(arguments.home)
     with closing(Census(device.identity)) as census:
         book = device.book()
 
         async def look() -> Stocktake:
-            found = await take_stock(census, book)
+            try:
+                found = await take_stock(census, book)
+            except UnavailableError as error:
+                if notifier:
+                    await notifier.consider_failure(str(error))
+                raise
             device.keep(book)
+            if notifier:
+                await notifier.consider(found.overview)
             return found
 
         if arguments.serve:
