@@ -6,6 +6,33 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [`bugs/`](bugs/) has a file for each bug, with its cause and what was done. Search it by symptom, with `git grep`.
 - [`patches/`](patches/) has the code of designs that lost or were not finished. Each was made for the code of its day.
 
+## Twenty to read first
+
+| Topic | Read | To learn |
+|---|---|---|
+| A file | [The share format](share-format.md) | How a server checks its share with no secret |
+| | [The unit of an edit](edit-unit.md) | Why a chunk has 4 KiB |
+| Saving | [Racing devices](racing-devices.md) | Why a writer claims a file before it saves |
+| | [Seven notices](seven-notices.md) | Why a save has a second round, and how three ways around it fail |
+| | [Repeating an edit](repeating.md) | How an edit with an unknown outcome is applied only once |
+| Reading | [Seven denials](seven-denials.md) | When a reader may pass over a newer version |
+| | [The limits of seven and four](limits-of-seven-and-four.md) | What no protocol with these quorums can decide |
+| History | [Holds](holds.md) | How earlier versions survive stolen keys |
+| Servers | [The store](store.md) | Why a server has its own log and packs |
+| | [Old disks](old-disks.md) | How a server notices that it was restored from a backup |
+| | [Slots and councils](membership.md) | How a lost holder is replaced with no coordinator |
+| | [Placement](placement.md) | Which servers hold which files |
+| | [One reconciler](reconciler.md) | How missing shares are found |
+| Speed | [A save with no handshake](no-handshake.md) | Why small requests go as datagrams |
+| | [What the slowest saves wait for](what-the-tail-waits-for.md) | Where the time goes on home lines and hard disks |
+| | [Combined appends](combined-appends.md) | How a hundred devices share one ledger |
+| | [A thousand servers through a storm](a-thousand-servers.md) | What breaks at full size |
+| Names | [Directories](directories.md) | How a directory is an ordinary file |
+| | [A synced folder](synced-folder.md) | Why programs work on the local disk |
+| Testing | [Checking the promises](checking.md) | How the simulator and the checker find faults |
+
+The sections below list every entry.
+
 ## Format and sizes
 
 - [The share format: a tree of pieces in each chunk, one sparse tree over the chunks](share-format.md)

@@ -1,4 +1,4 @@
-"""Bugs of saving and reading that are known and open. The README lists each."""
+"""Bugs of saving and reading that are known and open. docs/known-issues.md lists each."""
 
 import asyncio
 

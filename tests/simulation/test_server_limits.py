@@ -1,4 +1,4 @@
-"""What servers still get wrong. The README lists each."""
+"""What servers still get wrong. docs/known-issues.md lists each."""
 
 import asyncio
 from unittest import mock

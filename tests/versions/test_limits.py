@@ -1,4 +1,4 @@
-"""What servers still get wrong about earlier versions and lost disks. The README lists each."""
+"""What servers still get wrong about earlier versions and lost disks. docs/known-issues.md lists each."""
 
 import asyncio
 from contextlib import suppress
