@@ -3,6 +3,7 @@
 import shlex
 import shutil
 import subprocess
+import sys
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -131,6 +132,29 @@ def test_new_files_wait_for_the_declaration_and_a_folder_that_returns_later_is_o
         grid.cli("get", old, code=3)
         grid.cli("revive", old)
     assert [grid.cli("get", cap).text for cap in (old, new)] == ["old", "new"]
+
+
+def test_a_declaration_that_fails_for_a_stopped_holder_does_not_take_effect_when_that_starts(make_grid):
+    grid, missing = make_grid(), range(7)
+    old = grid.cli("put", "-", stdin=b"old").text
+    grid.cli("repair", old)
+    grid.kill(*missing)
+    disks = [grid.snapshot(index) for index in missing]
+    grid.wipe(*missing)
+    grid.start(*missing)
+    wait_for(lambda: "declare-lost" in tenfold("server", "status", "--dir", grid.settings_folder(0), code=None).text)
+    grid.kill(9)
+    hasty = [sys.executable, "-c", "import tenfold.cli.server as s; s.DECLARING_S = 8; import tenfold.__main__"]
+    failed = tenfold("server", "declare-lost", "--dir", grid.settings_folder(0), program=hasty, code=3)
+    grid.start(9)
+    assert grid.cli("put", "-", stdin=b"new", code=None).returncode in (3, 5)
+    assert b"no disk was declared lost" in failed.stderr
+
+    grid.kill(*missing)
+    for index, disk in enumerate(disks):
+        grid.restore(index, disk)
+    grid.start(*missing)
+    assert grid.cli("get", old).text == "old"
 
 
 def test_a_second_data_folder_is_refused(tmp_path):

@@ -26,14 +26,14 @@ from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, create_server, load_server, mount_point_of, rekey_server
 from tenfold.config.settings import SETTINGS, SETTINGS_FILE, check_new_bandwidth, default_listen
 from tenfold.config.units import show_size
-from tenfold.errors import RefusedError, UnavailableError
+from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import Reopen
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, GetStatus, Leave, Status
+from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, GetGroups, GetStatus, GroupStatuses, Leave, Status
 from tenfold.server.limits.traffic import TrafficAccount
 from tenfold.server.run import run_server
 
@@ -108,7 +108,10 @@ def _accept_disk(arguments: argparse.Namespace) -> None:
 
 
 async def _declare_lost(arguments: argparse.Namespace) -> None:
-    """Every server is asked, since a holder that has kept its disk may be the last to notice."""
+    """Every server is asked, since a holder that has kept its disk may be the last to notice.
+
+    Servers remember a declaration for a while, and it cannot be taken back. So it waits until they could obey it.
+    """
     server, declared, deadline = load_server(arguments.dir), set[Group](), time.monotonic() + DECLARING_S
     with closing(Census(server.identity)) as census:
         await census.exchange_news(book := await census.book_of(server))
@@ -119,15 +122,38 @@ async def _declare_lost(arguments: argparse.Namespace) -> None:
             if not (lost := {group for group in lost if roster.has_sat(server.entry.key, group)}):
                 break
             if time.monotonic() > deadline:
-                raise UnavailableError("every holder must run or be revoked first; 'tenfold doctor' names the others")
-            declared |= lost
-            pairs = [(one, group) for one in heard for group in lost if roster.has_sat(one.key, group)]
+                raise _unfinished(lost, declared)
+            if lost - declared:
+                declared |= lost & await _with_all_holders(census, roster, heard)
+            pairs = [(one, group) for one in heard for group in lost & declared if roster.has_sat(one.key, group)]
             await asyncio.gather(*(census.ask(one, Reopen.of(group)) for one, group in pairs), asyncio.sleep(POLL_S))
-            asked = list(dict.fromkeys(one for one, _ in pairs))
+            asked = [one for one in asked if any(roster.has_sat(one.key, group) for group in lost)]
     if declared:
         print(f"New files can be made again in {counted(len(declared), 'group')}. Older ones need 'tenfold revive'.")
     else:
         print("None of this server's groups is waiting for lost disks.")
+
+
+async def _with_all_holders(census: Census, roster: Roster, heard: dict[ServerEntry, Status]) -> set[Group]:
+    """The groups whose holders have all answered or are revoked, by the word of one that reports lost disks."""
+    present = {one.key for one in heard} | roster.barred
+    replies = await census.ask_all([one for one, status in heard.items() if status.bereft_groups], GetGroups())
+    told = (one for reply in replies if isinstance(reply, GroupStatuses) for one in reply.groups)
+    return {one.group for one in told if present.issuperset(one.holders)}
+
+
+def _unfinished(lost: set[Group], declared: set[Group]) -> TenfoldError:
+    """For the groups that are still waiting when the time is up."""
+    if lost & declared:
+        return OutcomeUnknownError(
+            f"the disks of {counted(len(declared), 'group')} were declared lost, which may yet take effect;"
+            " see 'tenfold doctor', and run this again"
+        )
+    done = f"the disks of {counted(len(declared), 'group')} were declared lost, but not those of the rest"
+    return UnavailableError(
+        f"{done if declared else 'no disk was declared lost'}:"
+        " every holder must run or be revoked first; 'tenfold doctor' names the others"
+    )
 
 
 async def _ask(server: ServerFolder, request: Message) -> Message:
