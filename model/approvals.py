@@ -2,10 +2,12 @@
 
 The thief signs a long run of rosters, each a few random edits of the last that a server took, and one server is
 offered them all. The edits keep none of the bookkeeping that an honest keeper does. The thief also has an approval that
-the trustees signed long ago, the signatures of two of them, and trustees of their own.
+the trustees signed long ago, one that the server has yet to see, the signatures of two of them, and
+trustees of their own.
 
 The thief wins by ever having had more than three servers under their control or out of the grid, by splitting the
-groups, by switching a feature off, or by letting a key that they can derive sign for a later generation.
+groups, by switching a feature off, by naming other founders, or by letting a key that they can derive sign for a later
+generation.
 """
 
 import random
@@ -46,6 +48,7 @@ def honest_grid():
 
 
 START, OLD = honest_grid()
+NEW = consented(Approval.of(START.amended()), "t0 t1 t2")
 
 
 def edited(roster, rng):
@@ -73,6 +76,8 @@ def edited(roster, rng):
         lambda: replace(roster, features=roster.features[1:]),
         lambda: replace(roster, sections={}),
         lambda: OLD.put_in(roster),
+        lambda: NEW.put_in(roster),
+        lambda: replace(roster, founders=roster.founders[1:]),
         lambda: consented(Approval.of(roster), rng.choice(["", "t0 t1 t1", "t0 t1 first x0"])).put_in(roster),
     ]
     return rng.choice(edits)()
@@ -94,6 +99,8 @@ def failure(roster, ever):
         return f"{len(ever)} servers have been harmed"
     if roster.placement.bits > START.placement.bits or not {*START.features} <= {*roster.features}:
         return "the groups have split, or a feature is off"
+    if roster.founders != START.founders:
+        return "the founders have changed"
     for key, was in START.by_key.items():
         if key not in ever and roster.by_key[key].keys_for(START.serial) != [was.signing_key]:
             return "the key of an invitation signs again"
@@ -118,6 +125,7 @@ def run(seed, steps=60):
 RULES = {
     "at most three": lambda: mock.patch.object(approvals, "MOST_CHANGED", LIMIT + 1),
     "nothing is undone": lambda: mock.patch.object(approvals, "_undoes_something", lambda *_: False),
+    "the past stays": lambda: mock.patch.object(approvals, "_changes_the_past", lambda *_: False),
     "three trustees": lambda: mock.patch.object(approvals, "QUORUM", 2),
 }
 

@@ -13,6 +13,6 @@ Freezing `reaches` would not have been enough. The thief can also move a server 
 The price is that a large grid with trustees renews all its groups after each batch of new servers, where it renewed only theirs.
 
 The founders are not frozen for good, because two copies of the keeper's folder can each have admitted a tenth server. Joining those now needs the trustees, and so does joining two that enabled `protocol-6` at different times.
-A thief who holds a signed approval that a machine has not yet seen can still show that machine such a change.
+A thief who held a signed approval that a machine had not yet seen could still show it such a change, until [approvals came to name the past](a-thief-lowered-quotas-and-borrowed-an-approval.md).
 
 The tests are in `tests/keepers/test_approvals.py`.

@@ -116,14 +116,16 @@ FORGERIES = {
 
 
 @pytest.mark.parametrize("forgery", FORGERIES)
-def test_the_keepers_key_alone_changes_neither_the_founders_nor_how_many_sign(forgery):
-    book = AddressBook(START)
+@pytest.mark.parametrize("has_new_approval", [False, True])
+def test_the_keepers_key_alone_changes_neither_the_founders_nor_how_many_sign(forgery, has_new_approval):
+    book, honest = AddressBook(START), START.amended()
+    if has_new_approval:
+        honest = consented(Approval.of(honest), "t0 t1 t2").put_in(honest)
     with pytest.raises(Refusal, match="changes the founders, or how many"):
-        book.take_roster(FORGERIES[forgery](START.amended()).sign(FIRST))
-    assert book.take_roster(START.amended().sign(FIRST))
+        book.take_roster(FORGERIES[forgery](honest).sign(FIRST))
+    assert book.take_roster(honest.sign(FIRST))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an approval does not say from when a key counts")
 def test_an_approval_that_a_server_has_yet_to_see_does_not_let_the_keys_of_invitations_sign_again():
     book, honest = AddressBook(START), START.amended()
     servers = (
@@ -134,6 +136,15 @@ def test_an_approval_that_a_server_has_yet_to_see_does_not_let_the_keys_of_invit
     with suppress(Refusal):
         book.take_roster(forged.sign(FIRST))
     assert all(one.keys_for(START.serial) == [one.signing_key] for one in book.roster.servers)
+
+
+def test_a_new_approval_undoes_nothing_that_was_signed_while_the_trustees_thought():
+    approval, book = consented(Approval.of(START.amended()), "t0 t1 t2"), AddressBook(START)
+    meanwhile = START.amended(servers=(*START.servers[:-1], replace(START.servers[-1], retired=True)))
+    assert book.take_roster(meanwhile.sign(FIRST))
+    with pytest.raises(Refusal, match="undoes a change"):
+        book.take_roster(approval.put_in(meanwhile.amended(servers=START.servers)).sign(FIRST))
+    assert book.take_roster(approval.put_in(meanwhile.amended()).sign(FIRST))
 
 
 @pytest.mark.parametrize("end", ["own keys", "retired"])

@@ -10,14 +10,13 @@ from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Announce, Commit, Fetch, GetHashes, Look, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tests.keepers.test_approvals import guarded
 from tests.repair.scripts import MIB, budget, restored
 from tests.repair.test_incomplete import Edited
 from tests.repair.test_leaving import has_left, leave, publish
 from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
-from tests.versions.helpers import contents, later, on_device, settled
-from tests.versions.holding import QUOTA, held, limit, reviewed, set_time, today
+from tests.versions.helpers import later, on_device, settled
+from tests.versions.holding import QUOTA, limit, reviewed, set_time, today
 from tests.versions.test_ceiling import CEILING, TENTH, flood, home, total
 from tests.versions.test_passing_holds_on import add_servers, honest_holders, is_up, old_file, refill
 from tests.versions.thieves import Thief, at_midnight, hide
@@ -136,38 +135,6 @@ async def test_rewrites_that_are_only_marked_as_unsharing_stay_under_the_ceiling
         await later(world, 1, reviewed=False)
     await reviewed(world)
     assert await total(grid) <= CEILING * SLACK
-
-
-async def rewritten_and_left_no_quota(world):
-    """The keeper's key alone lowers it, although there are trustees. The second text is held."""
-
-    async def script(grid):
-        file = await grid.create(texts[0])
-        for days, text in zip((0, 1, 0), texts[1:], strict=True):
-            await later(world, days, reviewed=False)
-            await file.replace(text)
-        await settled()
-        if await contents(file) != texts:
-            pytest.fail("history was not whole to begin with")
-        await limit(world, grid, 1)
-        await reviewed(world)
-        return await contents(file), await held(grid, file)
-
-    (device, _), texts = await guarded(world), [world.random.randbytes(50_000) for _ in range(4)]
-    return texts, *await device.run(script(device.grid))
-
-
-@simulated(packets=True, converges=False)
-async def test_a_thief_of_the_keepers_key_ends_no_hold_by_lowering_a_quota(world):
-    texts, _, still_held = await rewritten_and_left_no_quota(world)
-    assert still_held == [texts[1]]
-
-
-@known("servers obey a lower quota at once, and it needs no approval by trustees")
-@simulated(packets=True, converges=False)
-async def test_a_thief_of_the_keepers_key_erases_no_history_by_lowering_a_quota(world):
-    texts, history, _ = await rewritten_and_left_no_quota(world)
-    assert history == texts
 
 
 @known("a stand-in fetches more for two small earlier versions than the chunks in which they differ")

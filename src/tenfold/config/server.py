@@ -1,6 +1,7 @@
 """A server's own folder: keys, roster and settings. Its shares are elsewhere, in the data folder that these name."""
 
 import os
+import time
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,8 @@ from tenfold.config.settings import SETTINGS_FILE, Settings, format_settings, pa
 from tenfold.errors import BadInputError, RefusedError, TenfoldError
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.envelope import Envelope
+from tenfold.protocol.membership.lowerings import former_bytes
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 
 NEVER_STARTED_FILE = "never-started"
@@ -50,7 +53,8 @@ class ServerFolder(msgspec.Struct, frozen=True):
 
     @property
     def disk_bytes(self) -> int:
-        return self.settings.disk_bytes or self.entry.capacity_bytes
+        former = former_bytes(Envelope.open(self.roster_raw).lowerings, self.identity.key, time.time())
+        return self.settings.disk_bytes or max(self.entry.capacity_bytes, former or 0)
 
     @property
     def never_started(self) -> bool:

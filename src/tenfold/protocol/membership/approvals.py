@@ -5,13 +5,13 @@ there are trustees, every roster carries an *approval*: a list of the servers, a
 *changed* if it has been admitted, retired, revoked or given another key since. `model/approvals.py` tries the rules:
 
 1. A roster has at most three changed servers, and no more groups than its approval. Files outlast three bad holders.
-2. Under one approval nothing is undone: a changed server stays so, and keys and their ends stay as they were listed.
-   Otherwise a thief could spend the same three changes again and again.
+2. Nothing is undone, or a thief could spend the same three changes again and again, or let a key sign again that has
+   ended. The approval has a hash of the roster's *past*: the founders, the serial from which eight sign a certificate,
+   and those at which keys began and ended. What has happened since it was asked for stays as a machine has seen it.
 3. The next approval needs the signatures of three trustees. Only a keeper's first needs none: it comes with the naming
    of the trustees, or with the succession that they have signed.
 4. A keeper can derive the key of an invitation, so servers move on to their own keys. That is no change, since a thief
    who named another key would only keep what they had.
-5. Every view rests on the founders and on the number of signatures in a certificate. Under one approval both stay.
 """
 
 from collections.abc import Iterator
@@ -47,13 +47,15 @@ class Approval(msgspec.Struct, frozen=True, array_like=True):
     bits: Annotated[int, msgspec.Meta(ge=0, le=BUCKET_BITS)]
     marks: bytes
     """For each server, a hash of its id, its keys, and whether it is retired or revoked."""
+    past: Key
+    """A hash of the events before `serial`. Rosters that are signed while the trustees think add none to those."""
     consents: Annotated[tuple[Consent, ...], msgspec.Meta(max_length=TRUSTEES)] = ()
 
     @classmethod
     def of(cls, roster: Roster) -> Self:
         """Of just that roster's servers and groups, and not yet signed."""
         marks = (_mark(roster, one, _keys(one), is_invited=not has_own_key(one)) for one in roster.servers)
-        return cls(roster.cooperative, roster.serial, roster.placement.bits, b"".join(marks))
+        return cls(roster.cooperative, roster.serial, roster.placement.bits, b"".join(marks), _past(roster, roster.serial))
 
     @property
     def digest(self) -> bytes:
@@ -117,26 +119,38 @@ def objection(earlier: Roster, roster: Roster) -> str:
         return f"admits, retires or rekeys {len(changed)} servers since the trustees last signed"
     if len(roster.by_key) < len(roster.servers) or not earlier.by_key.keys() <= roster.by_key.keys():
         return "repeats or forgets a server"
-    if approval == before and _undoes_something(earlier, roster, approval):
-        return "undoes a change to a server"
-    if approval == before and _changes_the_basis(earlier, roster):
-        return "changes the founders, or how many servers sign for a group"
+    if _changes_the_past(roster, approval) or _undoes_something(earlier, roster, approval):
+        return "undoes a change to a server, or changes the founders, or how many servers sign for a group"
     return ""
 
 
-def _changes_the_basis(earlier: Roster, roster: Roster) -> bool:
-    """Rule 5. An honest keeper does so only by joining two copies of the folder that disagree."""
-    keeps_founders = not earlier.founded or roster.founders == tuple(earlier.founding.servers)
-    return not keeps_founders or earlier.eight_sign_from not in (None, roster.eight_sign_from)
+def _changes_the_past(roster: Roster, approval: Approval) -> bool:
+    """An honest keeper does so only by reinstating a server, or by joining two copies of the folder that disagree."""
+    return _past(roster, approval.serial) != approval.past
 
 
 def _undoes_something(earlier: Roster, roster: Roster, approval: Approval) -> bool:
+    if any(serial >= approval.serial for serial, _ in _events(earlier) - _events(roster)):
+        return True
     was_changed, is_changed = ({server.key for server in approval.changed(one)} for one in (earlier, roster))
-    return (
-        not was_changed <= is_changed
-        or any(roster.ends.get(key) != end for key, end in earlier.ends.items())
-        or any(roster.by_key[one.key].keys.later[: len(one.keys.later)] != one.keys.later for one in earlier.servers)
-    )
+    return approval == approval_in(earlier) and not was_changed <= is_changed
+
+
+def _past(roster: Roster, serial: int) -> bytes:
+    founders = [
+        (one.key, one.capacity_bytes, one.zone, one.spot, one.retired, one.gains, one.sheds, one.handicaps)
+        for one in roster.founding.servers
+    ]
+    events = sorted(event for event in _events(roster) if event[0] < serial)
+    return tagged_hash("approved-past", msgspec.msgpack.encode((founders, events)))
+
+
+def _events(roster: Roster) -> set[tuple[int, bytes]]:
+    """All that decides who may sign in which generation, each with the serial from which it counts."""
+    events = {(end, b"end" + key) for key, end in roster.ends.items()}
+    for server in roster.servers:
+        events |= {(since, server.key + key + b"%d" % at) for at, (since, key) in enumerate(server.keys.later)}
+    return events if roster.eight_sign_from is None else events | {(roster.eight_sign_from, b"eight sign")}
 
 
 def _approved_forms(roster: Roster, server: ServerEntry) -> Iterator[bytes]:

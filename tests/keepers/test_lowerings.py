@@ -1,0 +1,134 @@
+"""Where there are trustees, a lower quota or a smaller disk erases no earlier version."""
+
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from model.approvals import START
+from model.keepers import FIRST, signer
+from tenfold.config.server import ServerFolder
+from tenfold.config.settings import Settings
+from tenfold.format.deed import Pass, Role
+from tenfold.protocol.file.keeping import DAYS
+from tenfold.protocol.membership import lowerings
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.quotas import SECTION
+from tenfold.protocol.membership.roster import Identity
+from tests.keepers.test_approvals import guarded
+from tests.simulation.world import simulated
+from tests.versions.helpers import contents, later, settled
+from tests.versions.holding import held, limit, reviewed
+
+ANN, BEN = b"a" * 32, b"b" * 32
+
+
+def servers_book(roster=START):
+    book = AddressBook(roster, roster.sign(FIRST))
+    book.needs_quotas = True
+    return book
+
+
+def set_quotas(book, quotas):
+    listed = book.quotas.changed(quotas)
+    assert book.take_roster(book.roster.amended(sections=book.roster.sections | {SECTION: listed.root}).sign(FIRST))
+    assert book.take_quotas(listed.edition.raw)
+
+
+def test_history_keeps_the_highest_recent_quota_until_its_time_is_over():
+    book = servers_book()
+    for size in 900, 500, 1:
+        set_quotas(book, {ANN: size})
+    book.lowerings = lowerings.dated(book.lowerings, 1000, 50)
+    assert book.quota_of(ANN, 100) == 1
+    assert [book.quota_for_history(ANN, 100, now_s) for now_s in (1049, 1050)] == [900, 1]
+    assert not lowerings.dated(book.lowerings, 1050, 50)
+
+
+def test_a_roster_that_drops_the_list_of_quotas_lowers_them_too():
+    book = servers_book()
+    set_quotas(book, {ANN: 900})
+    assert book.take_roster(book.roster.amended(sections=START.sections).sign(FIRST))
+    assert (book.quota_of(ANN, 100), book.quota_for_history(ANN, 100, 0)) == (100, 900)
+
+
+def test_a_flood_of_lowerings_crowds_none_out_and_is_remembered_in_bounded_room():
+    book = servers_book()
+    set_quotas(book, {ANN: 900})
+    set_quotas(book, {at.to_bytes(12): 1 for at in range(2 * lowerings.MOST_LOWERINGS)})
+    set_quotas(book, {ANN: 1, BEN: 1})
+    assert [book.quota_for_history(member, 100, 0) for member in (ANN, BEN)] == [900, 100]
+    assert len(book.lowerings) <= lowerings.MOST_LOWERINGS + 1
+
+
+def test_either_of_a_servers_two_copies_of_the_roster_remembers_a_lowering():
+    book = servers_book()
+    set_quotas(book, {ANN: 900})
+    set_quotas(book, {ANN: 1})
+    restored = servers_book()
+    restored.restore(book.file())
+    for one in AddressBook(book.roster, book.file()), restored:
+        assert one.quota_for_history(ANN, 100, 0) == 900
+
+
+@pytest.mark.parametrize(("left_s", "disk_bytes"), [(1000, 5000), (-1000, 7)])
+def test_a_server_that_restarts_keeps_the_disk_that_the_roster_has_lately_taken(left_s, disk_bytes):
+    book, own = servers_book(), signer(5)
+    for size in 5000, 7:
+        servers = tuple(replace(one, capacity_bytes=size) for one in book.roster.servers)
+        assert book.take_roster(book.roster.amended(servers=servers).sign(FIRST))
+    book.lowerings = lowerings.dated(book.lowerings, int(time.time()), left_s)
+    identity = Identity(own, Pass.issue(FIRST, Role.SERVER, own.key))
+    assert ServerFolder(identity, book.roster, Path(), book.file(), Settings("", Path())).disk_bytes == disk_bytes
+
+
+async def rewritten_and_left_no_quota(world):
+    """The keeper's key alone lowers it, although there are trustees. The second text is held."""
+
+    async def script(grid):
+        file = await grid.create(texts[0])
+        for days, text in zip((0, 1, 0), texts[1:], strict=True):
+            await later(world, days, reviewed=False)
+            await file.replace(text)
+        await settled()
+        if await contents(file) != texts:
+            pytest.fail("history was not whole to begin with")
+        await limit(world, grid, 1)
+        await reviewed(world)
+        return await contents(file), await held(grid, file)
+
+    (device, _), texts = await guarded(world), [world.random.randbytes(50_000) for _ in range(4)]
+    return texts, *await device.run(script(device.grid))
+
+
+@simulated(packets=True, converges=False)
+async def test_a_thief_of_the_keepers_key_ends_no_hold_by_lowering_a_quota(world):
+    texts, _, still_held = await rewritten_and_left_no_quota(world)
+    assert still_held == [texts[1]]
+
+
+@simulated(packets=True, converges=False)
+async def test_a_thief_of_the_keepers_key_erases_no_history_by_lowering_a_quota(world):
+    texts, history, _ = await rewritten_and_left_no_quota(world)
+    assert history == texts
+
+
+@simulated(packets=True, converges=False)
+async def test_a_lower_quota_binds_history_once_the_versions_from_before_it_have_expired(world):
+    device, _ = await guarded(world)
+    owner = device.grid.peers.key
+
+    def quotas():
+        books = [server.server.membership.book for server in world.servers]
+        return {book.quota_for_history(owner, 1000, world.servers[0].host.wall_us() / 1e6) for book in books}
+
+    await device.run(limit(world, device.grid, 1))
+    await later(world, DAYS, reviewed=False)
+    for server in world.servers:
+        server.kill()
+        server.start()
+    await world.until(lambda: all(server.server for server in world.servers))
+    assert quotas() == {1000}
+    await later(world, 1, reviewed=False)
+    assert quotas() == {1}
