@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -43,12 +43,25 @@ class LocalGrid:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.up_s = 0.0
+        self.cores: Sequence[int] = ()
+        """If there are any, the servers that it starts keep to them."""
+        self.has_hard_disks = False
 
     def command(self, verb: str, *arguments: object) -> str:
-        if os.environ.get("TENFOLD_TRACE"):
-            command = [sys.executable, "-m", "bench.scale.traced_server", "grid", verb, "--dir", self.folder]
-            return subprocess.check_output(list(map(str, [*command, *arguments])), text=True).strip()
-        return tenfold("grid", verb, "--dir", self.folder, *arguments)
+        program = [shutil.which("tenfold", path=Path(sys.executable).parent) or "tenfold"]
+        for variable, module in ("TENFOLD_TRACE", "traced_server"), ("TENFOLD_PROFILE", "profiled_server"):
+            program = [sys.executable, "-m", f"bench.scale.{module}"] if os.environ.get(variable) else program
+        confined = ["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []
+        command = [*confined, *program, "grid", verb, "--dir", self.folder, *arguments]
+        return subprocess.check_output(list(map(str, command)), text=True).strip()
+
+    def empty_caches(self, indexes: Iterable[int]) -> None:
+        """Has the kernel forget what it has read of those servers' data, as a power cut does."""
+        servers = self.servers
+        for path in (path for index in indexes for path in Path(servers[index]["dir"]).iterdir()):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.fdatasync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     @property
     def home(self) -> str:

@@ -2,8 +2,10 @@
 
 import argparse
 import json
+import os
 import signal
 import sys
+import tempfile
 import time
 from functools import partial
 from pathlib import Path
@@ -12,7 +14,7 @@ from typing import Any
 import msgspec
 
 from bench.localgrid import LocalGrid, fresh_grid
-from bench.scale import followers, workers
+from bench.scale import followers, grids, workers
 from bench.scale.faults import Faults
 from bench.scale.plan import Plan, found, lay_out_servers, write_plan
 from bench.scale.scenarios import SCENARIOS, Phase, phases_of
@@ -22,12 +24,40 @@ from tenfold.protocol.membership.roster import Roster
 
 
 def run(options: argparse.Namespace) -> Tally:
+    if options.shares or options.template or options.hard_disks or options.server_cores:
+        return _run_on_a_copy(options)
     with fresh_grid(options.servers, options.scratch) as grid:
-        plan = write_plan(grid.folder, options.files, options.devices, options.processes)
-        machine = Machine(plan, range(plan.processes), grid.folder / "mirrors")
-        made = _populate(machine)
-        faults = _faults(grid, plan, options)
-        return combined([made, run_together(_load_jobs(machine, options), faults=faults)])
+        return combined([_make_files(options, grid), _run_on(grid, options)])
+
+
+def fill(options: argparse.Namespace) -> None:
+    if not options.template:
+        raise SystemExit("name the folder to fill with --template")
+    grids.make_template(options.template.absolute(), options.servers, options.shares, partial(_make_files, options))
+
+
+def _run_on_a_copy(options: argparse.Namespace) -> Tally:
+    with tempfile.TemporaryDirectory(prefix="tenfold-bench-", dir=options.scratch) as folder:
+        options.template = (options.template or Path(folder, "template")).absolute()
+        fill(options)
+        servers, devices = grids.divide_cores(options.server_cores)
+        with grids.running_copy(
+            options.template, options.scratch, hard_disks=options.hard_disks, server_cores=servers
+        ) as grid:
+            os.sched_setaffinity(0, devices)
+            time.sleep(options.settle)
+            return _run_on(grid, options)
+
+
+def _make_files(options: argparse.Namespace, grid: LocalGrid) -> Tally:
+    plan = write_plan(grid.folder, options.files, options.devices, options.processes)
+    return _populate(Machine(plan, range(plan.processes), grid.folder / "mirrors"))
+
+
+def _run_on(grid: LocalGrid, options: argparse.Namespace) -> Tally:
+    plan = Plan.load(grid.folder)
+    machine = Machine(plan, range(plan.processes), grid.folder / "mirrors")
+    return run_together(_load_jobs(machine, options), faults=_faults(grid, plan, options))
 
 
 def follow(options: argparse.Namespace) -> Tally:
@@ -106,12 +136,17 @@ def _faults(grid: LocalGrid, plan: Plan, options: argparse.Namespace) -> Faults:
 _OPTIONS: dict[str, dict[str, Any]] = {
     "scenario": {"choices": SCENARIOS},
     "tallies": {"type": Path, "nargs": "+", "help": "what the machines wrote with --out"},
-    "--load": {"type": float, "default": 1.0, "help": "multiplies the rates; 1 is 3,000 saves and reads a second"},
+    "--load": {"type": float, "help": "multiplies the rates; 1 is 3,000 saves and reads a second"},
     "--pace": {"type": float, "default": 1.0, "help": "multiplies the length of each phase"},
-    "--servers": {"type": int, "default": 900},
-    "--files": {"type": int, "default": 100_000},
-    "--devices": {"type": int, "default": 2000},
-    "--processes": {"type": int, "default": 100, "help": "for the devices, on all machines together"},
+    "--servers": {"type": int},
+    "--files": {"type": int},
+    "--devices": {"type": int},
+    "--processes": {"type": int, "help": "for the devices, on all machines together"},
+    "--shares": {"type": int, "default": 0, "help": "of filler files, on each server; the real size is 222000"},
+    "--template": {"type": Path, "help": "where the filled grid is kept for later runs; it fixes all sizes"},
+    "--server-cores": {"type": int, "metavar": "N", "help": "the servers share N, and the devices the others"},
+    "--hard-disks": {"action": "store_true", "help": "those of bench/field, which need root and libfuse3-dev"},
+    "--settle": {"type": float, "default": 10, "help": "seconds between a filled grid's start and its load"},
     "--followers": {"type": int, "default": 1000},
     "--appends": {"type": float, "default": 10, "help": "a second"},
     "--scratch": {"type": Path, "help": "where the grid goes"},
@@ -125,9 +160,14 @@ _OPTIONS: dict[str, dict[str, Any]] = {
     "--machines": {"type": int, "required": True},
     "--at": {"type": float, "required": True, "help": "when the load starts, in seconds since 1970"},
 }
+_WHOLE = {"load": 1.0, "servers": 900, "files": 100_000, "devices": 2000, "processes": 100}
+_FILLED = {"load": 0.03, "servers": 30, "files": 1500, "devices": 90, "processes": 4}
+"""The defaults for a filled grid: as many servers as fit one machine, at their part of the peak."""
 _SIZE, _SCENARIO = "--servers --files --devices --processes", "scenario --load --pace --out"
+_ONE_MACHINE = "--scratch --shares --template --server-cores --hard-disks --settle"
 _COMMANDS = {
-    run: ("a whole scenario on this machine", f"{_SCENARIO} {_SIZE} --scratch"),
+    run: ("a whole scenario on this machine", f"{_SCENARIO} {_SIZE} {_ONE_MACHINE}"),
+    fill: ("only make the template for such runs", f"{_SIZE} --shares --template"),
     follow: ("a busy file on ten servers on this machine", "--followers --appends --processes --scratch"),
     plan: ("found a cooperative for several machines", f"--plan --hosts --first-port {_SIZE}"),
     serve: ("start this machine's servers", "--plan --host --dir"),
@@ -147,12 +187,16 @@ def main() -> None:
         for name in names.split():
             subparser.add_argument(name, **_OPTIONS[name])
     options = parser.parse_args()
+    is_filled = getattr(options, "shares", 0) or getattr(options, "template", None)
+    for name, default in (_FILLED if is_filled else _WHOLE).items():
+        if getattr(options, name, default) is None:
+            setattr(options, name, default)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if tally := options.command(options):
         if getattr(options, "out", None):
             options.out.write_bytes(msgspec.msgpack.encode(tally))
         print(json.dumps(figures := tally.report(_phases(options)), indent=1))
-        print(in_brief(figures), file=sys.stderr)
+        print(*filter(None, (tally.profile(_phases(options)), in_brief(figures))), sep="\n", file=sys.stderr)
         sys.exit(1 if tally.violations else 0)
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bench.localgrid import LocalGrid, machine_cores_s, memory_mib, tenfold
-from bench.scale import traced_server
+from bench.scale import profiled_server, traced_server
 from bench.scale.scenarios import Phase
 from bench.scale.tally import Tally
 from tenfold.config.cooperative import ROSTER_FILE, Cooperative
@@ -22,6 +22,7 @@ from tenfold.grid.layout import Layout
 from tenfold.protocol.membership.roster import Roster
 
 VANISHING_SHARE = 0.15
+CUT_SHARE = 0.36
 FATES = ("current", "old", "empty", "gone", "gone")
 """The disks with which victims return. Two in five never do."""
 ROLLING_STEPS = 60
@@ -46,7 +47,7 @@ class Faults:
         self._killed: list[int] = []
         self._grid, self._roster, self._phases = grid, roster, phases
         self._indexes = {bytes.fromhex(server["id"]): server["index"] for server in grid.servers}
-        self._data = [Path(server["dir"]) for server in grid.servers]
+        self._data = [Path(server["dir"]).resolve() for server in grid.servers]
 
     def prepare(self) -> None:
         """Copy the disks that will later go back in time."""
@@ -67,6 +68,7 @@ class Faults:
                 start += phase.length_s
             watching.result()
         traced_server.collect(self.tally, began)
+        profiled_server.collect(self.tally, began)
 
     def vanish(self, phase: Phase) -> None:
         """A stopped process closes nothing and answers nothing."""
@@ -89,6 +91,17 @@ class Faults:
             with Cooperative.open(self._cooperative) as cooperative:
                 cooperative.change_servers([replace(self._roster.by_key[key], retired=True) for key in gone], gone)
             tenfold("publish", self._cooperative / ROSTER_FILE, "--home", self._grid.home)
+
+    def cut_power(self, phase: Phase) -> None:
+        """They are killed only later, so that their machines close nothing and answer nothing."""
+        self._killed = self._here(shuffled(self._roster)[: round(CUT_SHARE * len(self._roster.servers))])
+        self._grid.signal(self._killed, signal.SIGSTOP)
+        if self._grid.has_hard_disks:
+            self._grid.empty_caches(self._killed)
+
+    def restore_power(self, phase: Phase) -> None:
+        self._stop(self._killed, signal.SIGKILL)
+        self._start(self._killed)
 
     def kill_third(self, phase: Phase) -> None:
         self._killed = self._here(shuffled(self._roster)[::3])

@@ -54,6 +54,13 @@ SCENARIOS = {
         Phase("all_back", 30),
         Phase("after", 30),
     ),
+    "cut": (
+        _START[0],
+        Phase("calm", 10),
+        Phase("dark", 10, fault="cut_power"),
+        Phase("back", 10, fault="restore_power"),
+        *(Phase(f"back_{after_s}_s", 10) for after_s in range(10, 60, 10)),
+    ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
     # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.
     "outside": (

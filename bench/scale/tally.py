@@ -7,11 +7,13 @@ from typing import Any
 
 import msgspec
 
-from bench.figures import rounded_up, summary
+from bench.figures import FAILED, rounded_up, summary
 from bench.scale.scenarios import Phase
 
 _BRIEF = {
     "save": "save",
+    "failed": "saves_failed",
+    "over_2s": "saves_over_2_s",
     "busiest": "save_rank_to_1",
     "saves/s": "saves_done_s",
     "read": "read",
@@ -48,22 +50,47 @@ class Tally(msgspec.Struct):
         self.totals[name] = self.totals.get(name, 0) + amount
 
     def between(self, series: str, start: int, stop: int) -> dict[str, float | None]:
+        return summary(self._counts(series, start, stop))
+
+    def _counts(self, series: str, start: int, stop: int) -> Counter[float]:
         counts: Counter[float] = Counter()
         for second in range(start, stop):
             counts.update(self.waits.get(series, {}).get(second, {}))
-        return summary(counts)
+        return counts
+
+    def profile(self, phases: list[Phase], most: int = 10) -> str:
+        """From `profiled_server.py`: for each phase, the largest of each kind, as all servers' sums in a second."""
+        lines = []
+        for phase, (start, stop) in _spans(phases):
+            for kind in "state", "cpu", "in", "servers", "members":
+                means = Counter({
+                    name.partition(" ")[2]: sum(by.get(second, 0) for second in range(start, stop)) / (stop - start)
+                    for name, by in self.sums.items()
+                    if name.startswith(f"{kind} ")
+                })  # fmt: skip
+                if found := [f"{name} {mean:.{2 * (mean < 10)}f}" for name, mean in means.most_common(most) if mean]:
+                    lines.append(f"{phase.name} {kind}: {', '.join(found)}")
+        return "\n".join(lines)
 
     def report(self, phases: list[Phase]) -> dict[str, Any]:
         """Sums are given as means over the seconds that have one."""
         report: dict[str, Any] = {}
-        edges = itertools.pairwise(itertools.accumulate((int(phase.length_s) for phase in phases), initial=0))
-        for phase, (start, stop) in zip(phases, edges, strict=True):
+        for phase, (start, stop) in _spans(phases):
             figures: dict[str, Any] = {series: self.between(series, start, stop) for series in sorted(self.waits)}
             for series, seconds in sorted((self.sums | self.peaks).items()):
-                if values := [value for second, value in seconds.items() if start <= second < stop]:
+                values = [value for second, value in seconds.items() if start <= second < stop]
+                if values and " " not in series:  # Those are the profile's.
                     figures[series] = round(max(values) if series in self.peaks else sum(values) / len(values), 2)
+            if saves := self._counts("save", start, stop):
+                slow = sum(count for wait_s, count in saves.items() if wait_s > 2)
+                figures |= {"saves_failed": saves[FAILED], "saves_over_2_s": slow}
             report[phase.name] = {name: value for name, value in figures.items() if value != {"count": 0}}
         return report | {"totals": dict(sorted(self.totals.items())), "violations": self.violations}
+
+
+def _spans(phases: list[Phase]) -> Iterable[tuple[Phase, tuple[int, int]]]:
+    edges = itertools.pairwise(itertools.accumulate((int(phase.length_s) for phase in phases), initial=0))
+    return zip(phases, edges, strict=True)
 
 
 def in_brief(report: dict[str, Any]) -> str:

@@ -1,0 +1,111 @@
+"""The `tenfold` command, with servers that note each second what they spend the processor on and are asked for.
+
+Each server writes a file in the folder that `TENFOLD_PROFILE` names. `collect` adds those to a tally.
+"""
+
+import asyncio
+import json
+import os
+import signal
+import time
+from collections import Counter
+from functools import cache
+from pathlib import Path
+from types import CodeType, FrameType
+from typing import Any
+
+from bench.scale.tally import Tally
+from tenfold.cli.main import main
+from tenfold.format.deed import Role
+from tenfold.server.server import Server
+from tenfold.server.serving.connection import Connection
+
+PROFILE_FOLDER = os.environ.get("TENFOLD_PROFILE", "")
+"""Shows which work a storm causes. It is off because sampling takes a few percent of the servers' processor time.
+
+Set it before choosing what to speed up in a storm: see journal/work-for-each-file.md.
+"""
+_SAMPLE_S = 0.01
+_PARTS = {
+    "server/membership/adopting": "adoption",
+    "server/compare/feed": "feed",
+    "server/compare/": "comparing",
+    "server/limits/ledger": "ledger",
+    "server/repair/": "repair",
+    "server/history/": "history",
+    "server/audit/": "audits",
+    "server/membership/": "views",
+    "peers/polls": "views",
+    "server/serving/writes": "saves",
+    "server/serving/reads": "reads",
+}
+_SHARED = {"store/": "store", "net/": "net", "server/serving/": "net"}
+"""These count only where no part above has called them."""
+_counts: Counter[str] = Counter()
+
+
+def collect(tally: Tally, start: float) -> None:
+    """`start` is on this machine's monotonic clock, which its servers share."""
+    for path in Path(PROFILE_FOLDER).iterdir() if PROFILE_FOLDER else ():
+        for at, counts in map(json.loads, path.read_text().split("\n")[:-1]):
+            for name, count in counts.items() if at >= start else ():
+                tally.add(name, at - start, count)
+
+
+@cache
+def _described(code: CodeType) -> tuple[str, str, str]:
+    """Its part, its shared part, and its name. Each may be empty."""
+    path = code.co_filename.partition("/src/tenfold/")[2]
+    found = (next((part for start, part in parts.items() if path.startswith(start)), "") for parts in (_PARTS, _SHARED))
+    return next(found), next(found), path and f"{path.removesuffix('.py')}:{code.co_name}"
+
+
+def _sample(number: int, frame: FrameType | None) -> None:
+    """The innermost frame that belongs to a part decides."""
+    other = "loop", "?"
+    while frame:
+        part, shared, name = _described(frame.f_code)
+        if part:
+            break
+        if shared and other[0] == "loop":
+            other = shared, name
+        frame = frame.f_back
+    else:
+        part, name = other
+    _counts[f"cpu {part}"] += _SAMPLE_S
+    _counts[f"in {name}"] += _SAMPLE_S
+
+
+async def _write_counts(server: Server) -> None:
+    with Path(PROFILE_FOLDER, str(os.getpid())).open("a", buffering=1) as file:
+        while True:
+            slots = server.membership.held()
+            states = {"state slots": len(slots), "state witnesses": sum(seat.witness for seat in slots)}
+            print(json.dumps([time.monotonic(), {**_counts, **states}]), file=file)
+            _counts.clear()
+            await asyncio.sleep(1)
+
+
+def _install() -> None:
+    serve, start = Connection._serve, Server.start
+
+    def counted_serve(connection: Connection, number: int, request: Any, *rest: Any) -> Any:
+        asker = "servers" if connection.admission.role == Role.SERVER else "members"
+        _counts[f"{asker} {type(request).__name__}"] += 1
+        return serve(connection, number, request, *rest)
+
+    async def profiled_start(server: Server, *arguments: Any) -> None:
+        signal.signal(signal.SIGPROF, _sample)
+        signal.setitimer(signal.ITIMER_PROF, _SAMPLE_S, _SAMPLE_S)
+        await start(server, *arguments)
+        _writers.add(asyncio.create_task(_write_counts(server)))
+
+    Connection._serve, Server.start = counted_serve, profiled_start  # type: ignore[method-assign, assignment]
+
+
+_writers: set[asyncio.Task[None]] = set()
+
+if __name__ == "__main__":
+    Path(PROFILE_FOLDER).mkdir(parents=True, exist_ok=True)
+    _install()
+    raise SystemExit(main())
