@@ -55,7 +55,9 @@ class Approval(msgspec.Struct, frozen=True, array_like=True):
     def of(cls, roster: Roster) -> Self:
         """Of just that roster's servers and groups, and not yet signed."""
         marks = (_mark(roster, one, _keys(one), is_invited=not has_own_key(one)) for one in roster.servers)
-        return cls(roster.cooperative, roster.serial, roster.placement.bits, b"".join(marks), _past(roster, roster.serial))
+        return cls(
+            roster.cooperative, roster.serial, roster.placement.bits, b"".join(marks), _past(roster, roster.serial)
+        )
 
     @property
     def digest(self) -> bytes:
