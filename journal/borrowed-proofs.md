@@ -54,6 +54,23 @@ Only the *rate* differs: the cheat makes three audits for each that it gets.
 
 Either method also lets any server ask whether a given file has just been read, and adds eight requests to each audit.
 
+## Why no audit can name every such server
+
+The methods above each failed in their own way, which left open whether a better one exists. Take any audit that gives an honest holder a time *T* to answer, and two histories.
+
+1. Holder H stores nothing. A second identity L, which may be any member's pass, reads three fellows' shares from end to end once in every *T*, on a schedule that was fixed beforehand.
+   H codes the chunks that it has been asked for as they pass, drops the rest, and answers after *T*.
+2. H is honest and stores its share, and its line delays each answer until *T*. L reads the same shares on the same schedule, and drops them all.
+
+Coding is deterministic, so H's answers have the same bytes at the same times. L's reads depend on no challenge, so the fellows see the same requests. Every honest party therefore has the same view,
+and a rule that names H in the first history names an honest H in the second. The proof uses three things that Tenfold promises: repair needs no key, any member may fetch shares, and a slow holder is not a failed one.
+For `check`, which reads the whole file, L need only read it at the same time.
+
+The proof does not say that cheating is cheap. With *T* at a day, a cheat must download three times what it pretends to store, every day. A cheat that fetches only the audited chunks could be caught by statistics:
+each server would commit to the list of chunks that it has served, and reveal it only once all commitments are in. That stops the liar who passes the question on, which defeated the decoy.
+It was not built. It would show every server what every member reads, and by the decoy's figures it needs a day and a half of one auditor's audits. It also ends nothing while a holder may say that it lacks the chunks,
+have them repaired, and prove them an hour later, as an honest one with a damaged disk does.
+
 ## What this means
 
 The cheat is one of the three liars that a file can do without. A holder that really stored its share could just as

@@ -45,7 +45,12 @@ A server that is still on its substitute cannot keep that release's promise any 
 ## What is left
 
 `tenfold grid start`, or folders that are swapped by hand on one disk, can still put eight outdated folders in place at once. Files are then unavailable, and never old, until the servers go back.
-A group that had already caught up on the outdated folders counts the others as old, and needs `revive`. That test is still expected to fail.
+A group that had already caught up on the outdated folders counts the others as old, and must, since it may have taken saves there.
+
+I first thought that such a group needs `revive`, which would give those saves up. It does not. A folder stays good for every group that the other has not joined, and a group catches up from four holders.
+So with half of the swapped servers on each set of folders, every group has at least five. In the simulator, with eight swapped servers, three ways to halve them, and with or without going back first, all 13 files were right in all six runs.
+One had been saved on the outdated folders, and twelve on the substitutes. `status` and `doctor` now give that step before `revive`.
+Going back alone could serve a group that took no save meanwhile, if the key folder noted each group's first save. That would add a sync to the save path for the sake of one step in a rare recovery, so its test is still expected to fail.
 
 The rules by which former holders bring an earlier era back (`eras.recalled`) now serve only disks that 0.7.0 has carried for, and only the model still tests them. They could go in a later release.
 I expected them to bring old files back when a revocation is undone. A test showed that they do not, since those servers held no slot when the era began. Such files need `revive`.

@@ -57,10 +57,33 @@ So fences stay, and are used more. A fence now lets through a write that is buil
 - An edit that two holders took and the others refused, for lack of room or at a fence, blocks its file while fewer than seven can deny it. That is the proof's case, and its writer used to guess.
 - Where four to six had the edit in time, a read in the simulator waits 3.5 to 6 s for the fences. It used to wait 3 s.
 
+## Three holders that take the rival's write
+
+Seven fences leave three holders, and three shares make a base. So the edit was still dropped if three lied or had missed the fence, and the rival had missed the edit through a lie or a copied device. With a copied device that took no liar.
+It happened in three ways, and each has its own rule and test now.
+
+| How the rival's write won | Rule |
+|---|---|
+| A writer heard its three holders and four fences, and could not rule out a save | It waits while the fences and the silent holders could make seven |
+| Repair spread it from three shares to the fenced holders | A fenced holder takes it only once four have it |
+| A later claim had built on it before the fences were up, and they did not reach that far | A holder reports how far its fence reaches. It counts only if that covers the highest claim, and is raised otherwise |
+
+The cost is a file that stays unavailable, to writers too, while exactly three holders have the rival's write, all others in reach have fenced, and one is away.
+
+`python -m model.fencing` tries every world. The old rule drops the edit at three faults, and the new one at four. With four, six fences and four holders of the rival's write come from a world in which the edit was shown,
+and from one in which the rival's was saved. So no rule with one round does better, and the choice goes to the save.
+
+| Tried on paper for the fourth fault | Why not |
+|---|---|
+| Build on the rival's write only if seven have no fence | It is safe with any three liars. But ten honest holders can split five to five, and the file is then unavailable for good |
+| A second round: a holder locks the edit once it has seen seven fences, readers need seven locks, and the rival needs seven without one | One liar and three holders that missed the fence leave six locks against four copies, which no later answer resolves. A lock that a new holder inherits is unsigned, so a liar can plant it. Both turn one dropped edit into a file that nobody can read or save |
+| The same with signed fences and a change of view | That is Byzantine agreement in full, with a leader among the holders. It should work, and is far larger than the rules that it would replace |
+| Show only what has a notice, and pass the notice on | It needs no fences at all, now that a save returns only with seven notices. But a cut-off save would stay hidden, and appear days later with somebody else's |
+
 ## What is left
 
-An edit that rests on fences is dropped if three holders take the rival's write, because they lie or were out of reach, and the rival has missed the edit through a lie or a copied device.
-`test_what_fences_show_stays_although_holders_lie_or_put_up_none` and `test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have` have that as expected failures.
+An edit that rests on fences is dropped if four holders take the rival's write. One of them must have lied about its fence, or lost it with its disk or slot.
+`test_what_fences_show_stays_although_holders_lie_or_put_up_none` has that as an expected failure.
 With no rival, an edit that only four hold and three more have heard of is still shown after 3 s, or three full disks would hide it. Liars among the four can take that back.
 
 ## Wrong guesses

@@ -2,7 +2,7 @@
 
 import pytest
 
-from model import deciding
+from model import deciding, fencing
 from model.deciding import Heard, answer_sets, may_pass_over, undecidable
 from tenfold.protocol.file.reading import Verdict
 from tests.protocol.test_reading import V1, V2, chosen
@@ -47,3 +47,8 @@ def test_readers_pass_a_version_over_exactly_where_the_model_allows_it(count):
 def test_the_search_finds_no_such_answers_if_a_save_took_nine_acknowledgements(monkeypatch):
     monkeypatch.setattr(deciding, "QUORUM", 9)
     assert not any(heard.short for heard in undecidable(7, liars=3))
+
+
+def test_one_round_of_fences_survives_three_faults_and_no_rule_survives_four():
+    assert fencing.is_safe(fencing.rule, faults=3) and not fencing.is_safe(fencing.three_make_a_base, faults=3)
+    assert (fencing.undecidable(faults=3), fencing.undecidable(faults=4)) == ([], [fencing.Heard(6, 4)])

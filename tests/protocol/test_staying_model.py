@@ -9,7 +9,7 @@ Holders differ only in their histories, so a case is a multiset of those. A hist
 """
 
 import functools
-from itertools import combinations_with_replacement
+from itertools import combinations, combinations_with_replacement
 
 import pytest
 from msgspec.structs import replace
@@ -65,7 +65,7 @@ def answer(slot, history, *, recorded=True):
         now, copies, [doubt.raw for doubt in state.doubts], claimed, b"", 0, receipt=state.receipt, late=late
     )
     report.unsure = grants.unsure(state.grant, state.claimed, state.headers(), state.floor(), now) if recorded else []
-    report.fenced = state.fence and state.fence.version
+    report.fenced, report.fenced_to = (state.fence.version, state.fence.sequence) if state.fence else (None, 0)
     return Answer.of(bytes([slot]), True, report, parse_statement)
 
 
@@ -286,19 +286,60 @@ def test_what_a_read_returns_stays_although_one_holder_lies_that_it_knew_it_in_t
     assert not (read(told, overdue=True) == UNFINISHED and rival_can_drop(true))
 
 
-THREE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seven must decide, and three make a base")
+def after_the_rivals_write(case):
+    """It reaches every holder that has no fence, and repair then takes it wherever it may."""
+    heard = [answer(slot, history + "w") for slot, history in enumerate(case)]
+    kept_out = [fences.keeps_from_repair(state_after(*one), RIVAL, heard) for one in enumerate(case)]
+    taken = [answer(slot, history.replace("f", "") + "w") for slot, history in enumerate(case)]
+    return [old if is_kept_out else new for old, new, is_kept_out in zip(heard, taken, kept_out, strict=True)]
+
+
+def later_choices(answers):
+    """Of every reader and writer that hears seven or more."""
+    for heard in (some for count in range(WRITE_QUORUM, 11) for some in combinations(answers, count)):
+        for writing in False, True:
+            choice = choose(heard, more=False, overdue=True, floor=BASE.version, writing=writing)
+            if choice.verdict is Verdict.FOUND:
+                yield choice.header
+
+
+FOUR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="four holders of the rival's write may be a save's")
+FAULTS = [(liars, unfenced) for liars in range(1, LIARS + 1) for unfenced in range(LIARS + 1 - liars)]
 
 
 @pytest.mark.parametrize(
-    ("liars", "unfenced"), [(1, 0), (1, 1), (2, 0), pytest.param(1, 2, marks=THREE), pytest.param(3, 0, marks=THREE)]
+    ("liars", "unfenced"), [*FAULTS, *(pytest.param(*one, marks=FOUR) for one in [(1, 3), (3, 1)])]
 )
 def test_what_fences_show_stays_although_holders_lie_or_put_up_none(liars, unfenced):
-    """Liars say that they knew it in time and have fenced it. They did neither."""
-    for in_time in range(LIARS + 1):
+    """Liars say that they knew it in time and have fenced it. They did neither, and take the rival's write."""
+    for in_time in range(LIARS + 1 - liars, LIARS + 1):
         honest = behind_fences(("vc",) * in_time + ("cv",) * (10 - liars - in_time), 10 - liars - unfenced)
-        is_shown = read((*honest, *["vcf"] * liars), overdue=True) == UNFINISHED
-        assert is_shown
-        assert not (is_shown and rival_can_drop((*honest, *["cv"] * liars))), in_time
+        if read((*honest, *["vcf"] * liars), overdue=True) != UNFINISHED:
+            pytest.fail("it should have been shown")
+        assert set(later_choices(after_the_rivals_write((*honest, *["cv"] * liars)))) == {UNFINISHED}, in_time
+
+
+def test_ten_holders_decide_wherever_a_rivals_write_has_raced_their_fences():
+    for fenced in range(11):
+        heard = after_the_rivals_write(("cvtf",) * fenced + ("cvt",) * (10 - fenced))
+        base = choose(heard, more=False, overdue=True, floor=BASE.version, writing=True)
+        assert (base.verdict, base.header) == (Verdict.FOUND, UNFINISHED if fenced >= WRITE_QUORUM else RIVAL)
+
+
+def test_a_writer_counts_a_fenced_holders_hearsay_of_the_rival_as_a_denial():
+    heard = after_the_rivals_write(("vcf",) * 7 + ("cv",) * 3)
+    heard[0] = replace(heard[0], known=heard[0].known | {RIVAL.version: RIVAL}, unheld=[RIVAL.id])
+    assert set(later_choices(heard)) == {UNFINISHED}
+
+
+def test_fences_count_only_once_they_are_raised_to_the_highest_claim():
+    heard = [answer(*one) for one in enumerate(("vcf",) * 4 + ("cvf",) * 3)]
+    assert choose(heard, more=False, overdue=True).verdict is Verdict.FOUND
+    heard[0] = replace(heard[0], claimed=80)
+    assert choose(heard, more=False, overdue=True).verdict is Verdict.UNDECIDED
+    assert fences.needed_for(heard) == UNFINISHED
+    raised = fences.put_up(state_after(0, "vcf"), UNFINISHED, claim(80), standing(0, ""))
+    assert raised.fence == Fence(80, UNFINISHED.id)
 
 
 def test_a_fence_lets_through_what_is_built_on_its_version():

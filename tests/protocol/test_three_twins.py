@@ -1,10 +1,12 @@
 """Two or three copies of a device save at once, and a rival may sleep after its claim. What a read has shown stays."""
 
+from itertools import combinations
+
 import pytest
 from msgspec.structs import replace
 
 from model import triplets
-from model.twins import answer, choice, repaired
+from model.twins import BASE, answer, choice, repaired, signed
 from tenfold.protocol.file import accept, recovery, twins
 from tests.simulation.planted import edit
 
@@ -75,18 +77,22 @@ def test_a_twin_that_comes_after_two_were_judged_has_not_won():
     assert not twins.has_won(triplet(2), holders("012/0 " * 4))
 
 
-UNFENCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seven must decide, and three make a base")
-
-
-@pytest.mark.parametrize("fences", [0, pytest.param(7, marks=UNFENCED)])
+@pytest.mark.parametrize("fences", [0, 7])
 def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have(fences):
+    """It may write on the other twin. Behind seven fences that reaches three holders, and nobody builds on it."""
     rivals_base = choice(holders("1 1 0 0 0 - -"), overdue=True, own=[triplet(0).id])
     later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("1 1 0 0 0 1 1 1 1 1")]
     for one in later[5:7]:
         one.late = [triplet(1).id]
     for one in [*later[:2], *later[5:]][:fences]:
         one.fenced = triplet(1).id
-    assert rivals_base is None or choice(later, overdue=True, writing=False) in (None, rivals_base)
+    shown = choice(later, overdue=True, writing=False)
+    assert (rivals_base, shown) == (triplet(0), triplet(1) if fences else None)
+    write = signed(triplets.CLAIM.sequence, 9, parent=rivals_base.id, saved=BASE.version)
+    for one in later[2:5]:
+        one.copies, one.known = [*one.copies, (write, one.slot)], one.known | {write.version: write}
+    for heard in combinations(later, 7) if shown else ():
+        assert choice(heard, overdue=True) in (None, shown)
 
 
 def test_a_copy_gives_up_its_own_twin_too_if_none_has_reached_three():

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.wire.messages import Look
+from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.messages import Look, Report
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh, sleep_and_die
 from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
@@ -133,3 +135,30 @@ async def test_it_is_fenced_soon_after_a_long_split_has_healed(world, cut_off):
     world.network.heal()
     await asyncio.sleep(30)
     assert len(await read_afresh(world, file.cap) or b"") == 9
+
+
+@simulated()
+async def test_what_seven_fences_have_shown_is_kept_although_the_other_three_take_a_rivals_write(world):
+    """The rival has left the version out although four knew it in time, as if one of those had lied to it."""
+    file, hand, draft, starved = await unfinished(world, 4)
+    base, unfenced = (await hand.look(hand.holders[9])).head, hand.holders[7:]
+    sequence = base.sequence + 1000
+    assert all([await hand.claim(server, sequence) for server in hand.holders])
+    for server in hand.holders[4:]:
+        await hand.send(draft, server)
+    world.hold(Look, sources=unfenced)
+    starved.lift()
+    await asyncio.sleep(20)
+    assert (await fenced(world, file), await read_afresh(world, file.cap)) == (7, b"shown")
+    rival = hand.sign(base, b"rival", sequence, saved=base.version)
+    for server in hand.holders:
+        await hand.send(rival, server)
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) == b"shown"
+
+    writer = world.device(timeout_s=5)
+    unheard = world.hold(Report, sources=hand.holders[:3], targets=[writer])
+    assert isinstance(await outcome((await writer.open(file.cap)).append(b"?")), UnavailableError)
+    unheard.lift()
+    await (await writer.open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == b"shown!"

@@ -27,9 +27,12 @@ async def read_unrecorded(world, file, near):
     return await outcome(device.run(device.grid.file(file.cap).read()))
 
 
-@known("a group that has caught up on the disks counts the substitutes as old")
-@simulated(servers=11, converges=False)
-async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_on_the_disks(world):
+async def caught_up_in_one_group(world):
+    """Eight outdated disks are forced back in two waves, and catch up in one file's group alone.
+
+    Returns that file, others that only the substitutes have, and the substitutes.
+    """
+
     async def only_in_its_group(adoption):
         if adoption._seat.group != Group.of(file.cap.index, world.roster.placement.bits):
             raise Setback("it has yet to get that far")
@@ -37,11 +40,31 @@ async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_o
 
     (file, holders), adopt = await stored_everywhere(world, b"old"), Adoption.run
     waves = [await fail_to_mount(world, wave) for wave in (holders[:4], holders[4:8])]
-    substitutes = {}
+    device, substitutes = world.device(timeout_s=30), {}
+    others = [await device.create(b"other") for _ in range(4)]
     with mock.patch.object(Adoption, "run", only_in_its_group):
         for disks in waves:
             substitutes |= await swap_folders(world, disks)
             await asyncio.sleep(30)
+    return file, others, substitutes
+
+
+@simulated(servers=11, converges=False)
+async def test_half_of_the_servers_on_each_set_of_folders_bring_back_what_was_saved_on_either(world):
+    file, others, substitutes = await caught_up_in_one_group(world)
+    await (await world.device().open(file.cap)).append(b"er")
+    assert any([isinstance(await unrecorded(world, one, "read"), UnavailableError) for one in others])
+    disks = await swap_folders(world, substitutes)
+    assert isinstance(await unrecorded(world, file, "read"), UnavailableError)
+    await swap_folders(world, dict(list(disks.items())[:4]))
+    await asyncio.sleep(30)
+    assert [await unrecorded(world, one, "read") for one in (file, *others)] == [b"older", *[b"other"] * 4]
+
+
+@known("the key folder notes that the disks have caught up in a group, and not whether they took a save there")
+@simulated(servers=11, converges=False)
+async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_on_the_disks(world):
+    file, _, substitutes = await caught_up_in_one_group(world)
     if await unrecorded(world, file, "read") != b"old":
         pytest.fail("its group should have caught up")
     await swap_folders(world, substitutes)

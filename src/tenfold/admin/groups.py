@@ -20,8 +20,9 @@ CATCH_UP_S = 20
 """A server that has just started is given this long."""
 LOST_DISKS_ADVICE = (
     "The files there are unavailable, and no new ones can be made. If disks are missing, put them back. If this began"
-    " when data folders were swapped, go back to those that were used last. If the disks are gone for good, a volunteer"
-    " runs 'tenfold server declare-lost', and each file's writer runs 'tenfold revive'."
+    " when data folders were swapped, go back to those that were used last. If other files are unavailable then, run"
+    " half of those servers on each set of folders until all have caught up. If the disks are gone for good, a"
+    " volunteer runs 'tenfold server declare-lost', and each file's writer runs 'tenfold revive'."
 )
 OLD_FILES_ADVICE = (
     "The disks have been declared lost, so each file's writer must run 'tenfold revive';"

@@ -13,7 +13,8 @@ Readers may also have passed over a version that seven got late, only to meet on
 nor pass over. Every new claim would build on the upper one, so the holders fence that. With a fence each stops calling
 the version late, and calls itself unsure. Behind eight, too few deny it for any reader to pass it over again.
 
-A fence only refuses writers, so it cannot lose a save. Repair ignores it, and a slot's next holder inherits it.
+A fence only refuses writers, so it cannot lose a save. Repair too keeps out a rival's version, until four holders have
+it. A slot's next holder inherits the fence.
 """
 
 from collections.abc import Sequence
@@ -49,15 +50,15 @@ def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | N
 def _having_fenced(answer: Answer, version_id: bytes) -> Answer:
     late, unsaved = ({*ids} - {version_id} for ids in (answer.late, answer.unsaved))
     unsure = {*answer.unsure, *({version_id} & {*answer.late})}
-    return replace(answer, fenced=version_id, late=late, unsaved=unsaved, unsure=unsure)
+    return replace(answer, fenced=version_id, fenced_to=0, late=late, unsaved=unsaved, unsure=unsure)
 
 
 def put_up(state: FileState, header: Header, claim: Claim, standing: Standing) -> FileState:
-    """Only once for a version, or a slow writer might never get through.
+    """Or raise it to a later claim, whose writer may have heard too few fences to build on the version.
 
     The holder keeps the claim as if it had granted it, so that it can tell a writer which number to beat.
     """
-    is_up = state.fence and state.fence.version == header.id
+    is_up = state.fence and state.fence.version == header.id and state.fence.sequence >= claim.sequence
     if is_up or header not in state.headers() or claim.sequence <= state.floor().sequence:
         return state
     sequence = max(claim.sequence, state.fence.sequence if state.fence else 0)
@@ -79,3 +80,12 @@ def keeps_out(state: FileState, header: Header) -> bool:
     if state.fence.version != NO_ID and header.parent in twins.line_from(state.fence.version, state.headers()):
         return False
     return all(copy.header != header for copy in state.copies) and header.saved.sequence < state.fence.sequence
+
+
+def keeps_from_repair(state: FileState, header: Header, answers: Sequence[Answer]) -> bool:
+    """Three holders may take a rival's write behind seven fences, and their three shares must not spread it."""
+    if not (state.fence and keeps_out(state, header)) or any(answer.floor >= header.version for answer in answers):
+        return False
+    known = {one for answer in answers for one in answer.known.values()}.union(state.headers())
+    holders = sum(header in answer.own_copies() for answer in answers)
+    return holders < READ_QUORUM and reading.leaves_out(header, state.fence.version, known)

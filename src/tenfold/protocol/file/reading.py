@@ -17,8 +17,9 @@ decides is whether each holder knew the version *in time*, before it granted a h
 
 - If four knew it in time, no rival has had seven denials or will get them. If seven also know it and no twin before it,
   and four have a share, every stand-in will adopt it and no twin can win. But one of the four may lie. So where a
-  rival has claimed, seven must also have fenced it (`fences.py`). To drop it then takes three holders that lie or
-  have no fence, besides a false word or a copied device. `model/deciding.py` shows why more cannot be asked.
+  rival has claimed, seven must also have fenced it (`fences.py`). The other three may still take the rival's write. So
+  nobody chooses that write while the fences and the silent holders could make seven. To drop the version then takes
+  four holders that lie or have no fence. `model/fencing.py` shows that one round of fences can do no better.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
 - A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
@@ -91,6 +92,8 @@ class Answer(msgspec.Struct, gc=False):
     """The ids of those that it cannot say whether its slot knew in time."""
     fenced: bytes | None = None
     """The id of the one that it has fenced."""
+    fenced_to: int = 0
+    """The highest claim whose writes that fence keeps out. Release 0.7.0 does not say."""
     stands_in: bool = False
     """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
@@ -123,6 +126,7 @@ class Answer(msgspec.Struct, gc=False):
             unsaved=report.unsaved,
             unsure=report.unsure,
             fenced=report.fenced,
+            fenced_to=report.fenced_to,
         )
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
@@ -150,12 +154,17 @@ class Answer(msgspec.Struct, gc=False):
                     report.unsaved,
                     report.unsure,
                     report.fenced,
+                    report.fenced_to,
                 )
         return None
 
     def own_copies(self) -> list[Header]:
         """Spare copies may repeat another holder's share, so they never count toward seven."""
         return [header for header, share in self.copies if share == self.slot]
+
+    def is_fenced(self, version_id: bytes | None, claimed: int) -> bool:
+        """Whether its fence is for that version, and holds against a claim with that number."""
+        return self.fenced == version_id and (not self.fenced_to or self.fenced_to >= claimed)
 
     def highest(self) -> int:
         return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
@@ -261,8 +270,10 @@ def _choose(
 
     def late(version: Version) -> set[bytes]:
         """Nothing is left below a floor that was forced, so the version with its number has to do."""
-        if writing or version.sequence == floor.sequence:
+        if version.sequence == floor.sequence:
             return set()
+        if writing:
+            return {one.server for one in _fenced_against(known[version], known, witnesses) if version.id in one.unheld}
         return {answer.server for answer in answers if answer.counts and version.id in (*answer.late, *answer.unheld)}
 
     def denying(version: Version) -> set[bytes]:
@@ -290,6 +301,8 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
+        if least > floor and _may_be_fenced_out(header, known, witnesses):
+            return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
         waited = overdue or least == returned or twins.has_won(header, witnesses)
         waited |= not more and all(one.fenced == header.id for one in _latest(answers, least).values())
         if writing or _stays(answers, header, late(least), waited):
@@ -304,10 +317,33 @@ def _has_shares(answers: Sequence[Answer], version: Version) -> bool:
     return distinct_shares(sources(answers, version)) >= NEEDED_SHARES
 
 
+def leaves_out(rival: Header, version_id: bytes | None, known: Collection[Header]) -> bool:
+    """Whether a version was written under a later claim than a known one, and does not descend from it."""
+    below = any(one.id == version_id and rival.sequence >= one.sequence + twins.SPAN for one in known)
+    return below and rival.parent not in twins.line_from(version_id or NO_ID, known)
+
+
+def _fenced_against(rival: Header, known: Mapping[Version, Header], witnesses: Sequence[Answer]) -> list[Answer]:
+    return [
+        one
+        for one in witnesses
+        if one.fenced
+        and one.is_fenced(one.fenced, rival.sequence - accept.PROMISED)
+        and leaves_out(rival, one.fenced, known.values())
+        and not sources([one], rival.version)
+    ]
+
+
+def _may_be_fenced_out(rival: Header, known: Mapping[Version, Header], witnesses: Sequence[Answer]) -> bool:
+    """Whether only the silent holders could tell if a read has shown a version that this one leaves out."""
+    silent, fences = TOTAL_SHARES - len(witnesses), len(_fenced_against(rival, known, witnesses))
+    return silent > 0 and fences > 0 and silent + fences >= WRITE_QUORUM
+
+
 def _skipped(known: Mapping[Version, Header], witnesses: Sequence[Answer], floor: Version) -> set[Version]:
     """The versions between one that four hold and its parent. Its claim had seven denials of each, so none was saved.
 
-    Nor can a read have shown one behind fences, which would have kept that rival off all but two holders.
+    Nor can a read have shown one behind fences, which would have kept that rival off all but three holders.
     """
     by_id, twinned = {header.id: header for header in known.values()}, twins.twinned(known.values(), floor)
     held = Counter(header for witness in witnesses for header in set(witness.own_copies()))
@@ -373,7 +409,8 @@ def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], waited: 
 
 def _fences(header: Header, answers: Sequence[Answer]) -> int:
     """How many holders keep every rival out. A fence does not count against a version that was there before it."""
-    fenced = [answer for answer in answers if answer.fenced == header.id]
+    claimed = max(answer.claimed for answer in answers)
+    fenced = [answer for answer in answers if answer.is_fenced(header.id, claimed)]
     held = (other for answer in fenced for other in {other for other, _ in answer.copies})
     line = twins.line_from(header.id, {other for answer in answers for other in answer.known.values()})
     rivals = Counter(
