@@ -1,9 +1,11 @@
-"""Ten servers on one core are offered several times what they can do. Prints JSON.
+"""Servers that are short of processor time are offered more than they can do. Prints JSON.
 
 python -m bench.overload [--times 3 10] [--devices 60]
+python -m bench.overload --servers 20 --weak 6 --rates 100 200 300
 
-Capacity is what they serve while twenty devices each keep three operations under way. Then comes an open loop of
-small saves and reads, on files of uneven popularity. The devices of a process share files, and check every answer.
+The weak servers, by default all, share one core. Capacity is what the grid serves while twenty devices each keep three
+operations under way. Then comes an open loop of small saves and reads, on files of uneven popularity. The devices of a
+process share files, and check every answer.
 """
 
 import argparse
@@ -23,7 +25,7 @@ from typing import NamedTuple
 import tenfold
 from bench.contents import Contents, Write
 from bench.figures import summary
-from bench.localgrid import fresh_grid
+from bench.localgrid import cpu_s, fresh_grid
 
 _FILE_BYTES = 4096
 _SATURATING_DEVICES = 20
@@ -121,10 +123,12 @@ def served_s(done: list[Done], start: float, stop: float) -> float:
     return len(versions) / (stop - start - _SETTLING_S)
 
 
-def figures_of(done: list[Done], start: float, stop: float, capacity: float) -> dict[str, object]:
+def figures_of(done: list[Done], start: float, stop: float, capacity: float, used_s: float) -> dict[str, object]:
     waits = summary(one.ended - one.began for one in done if not one.error)
     return {
         "served, of capacity": round(served_s(done, start, stop) / capacity, 2),
+        "failed, percent": round(100 * sum(bool(one.error) for one in done) / len(done), 2),
+        "weak servers' ms an operation": round(1e3 * used_s / len(done), 2),
         "served ms": [round(waits.get(name) or math.inf) for name in ("p50_ms", "p99_ms")],
         "drained after s": round(max(one.ended for one in done) - stop, 1),
         "errors": dict(Counter(one.error for one in done if one.error).most_common(4)),
@@ -133,15 +137,19 @@ def figures_of(done: list[Done], start: float, stop: float, capacity: float) -> 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"devices": 60, "processes": 5, "files": 20, "seconds": 20, "core": 0}.items():
+    for name, default in {"servers": 10, "devices": 60, "processes": 5, "files": 20, "seconds": 20}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--weak", type=int, help="how many servers share the core")
     parser.add_argument("--times", type=float, nargs="+", default=[3, 10, 0.5], help="of the capacity, in turn")
+    parser.add_argument("--rates", type=float, nargs="+", help="operations a second, in place of --times")
     parser.add_argument("--reads", type=float, default=0.5, help="their share of the operations")
     parser.add_argument("--scratch", type=Path)
     options = parser.parse_args()
-    with fresh_grid(10, options.scratch) as grid, contextlib.ExitStack() as stack:
-        os.sched_setaffinity(0, os.sched_getaffinity(0) - {options.core})
+    with fresh_grid(options.servers, options.scratch) as grid, contextlib.ExitStack() as stack:
+        core, *others = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, others)
         pools = [stack.enter_context(ProcessPoolExecutor(1)) for _ in range(options.processes)]
+        weak = [server["pid"] for server in grid.servers[: options.weak]]
 
         def everywhere(*job: object) -> list[Done]:
             started = [pool.submit(in_process, *job) for pool in pools]
@@ -150,14 +158,17 @@ def main() -> None:
         everywhere(connect, grid.home, options.devices // len(pools), options.files, options.reads)
         for server in grid.servers:
             for thread in Path(f"/proc/{server['pid']}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), {options.core})
-        stop = (start := time.monotonic()) + options.seconds / 2
-        capacity = served_s(everywhere(saturate, _SATURATING_DEVICES // len(pools), stop), start, stop)
-        print(json.dumps({"capacity, a second": round(capacity)}), flush=True)
-        for times in options.times:
-            stop = (start := time.monotonic()) + options.seconds
-            done = everywhere(offer, times * capacity / len(pools), start, stop)
-            print(json.dumps({f"{times:g} times": figures_of(done, start, stop, capacity)}), flush=True)
+                os.sched_setaffinity(int(thread.name), [core] if server["pid"] in weak else others)
+        capacity = 0.0
+        if not options.rates:
+            stop = (start := time.monotonic()) + options.seconds / 2
+            capacity = served_s(everywhere(saturate, _SATURATING_DEVICES // len(pools), stop), start, stop)
+            print(json.dumps({"capacity, a second": round(capacity)}), flush=True)
+        for amount in options.rates or options.times:
+            stop, before_s = (start := time.monotonic()) + options.seconds, sum(map(cpu_s, weak))
+            done = everywhere(offer, amount * (capacity or 1) / len(pools), start, stop)
+            figures = figures_of(done, start, stop, capacity or amount, sum(map(cpu_s, weak)) - before_s)
+            print(json.dumps({f"{amount:g} {'times' if capacity else 'a second'}": figures}), flush=True)
         everywhere(finish)
 
 
