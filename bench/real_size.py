@@ -27,9 +27,9 @@ from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.silence import ABSENT_TICKS, TICK_S
 from tenfold.protocol.membership.view import Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Seen
-from tenfold.server.membership.heartbeat import ABSENT_TICKS, TICK_S
 from tenfold.server.repair import service
 
 NOTICED_S = ABSENT_TICKS * TICK_S + 2 * service.TICK_S

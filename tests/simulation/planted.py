@@ -95,7 +95,7 @@ BUGS = {
     "never-rest": edit(
         "server.membership.duty:Duty._run",
         "await wait(seat.wake, rest_s *",
-        "self._onlooker = self._replacer._poll_at = 0; (rest_s *",
+        "self.rules._is_onlooker = self.rules._replacer._poll_at = 0; (rest_s *",
     ),
     "wait-for-the-notice": swap("server.repair.overdue.Overdue.tick", nothing),
     "revive-deleted": swap("protocol.file.deletion.upheld", lambda before, after: after),

@@ -2,8 +2,8 @@
 
 import asyncio
 
+from tenfold.protocol.membership.inviters import Inviters
 from tenfold.protocol.wire.group_messages import Invite, Poll
-from tenfold.server.membership.inviters import Inviters
 from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.world import simulated
 
@@ -38,11 +38,10 @@ async def test_stand_ins_still_replace_dead_holders(world):
 
 
 def test_an_inviter_whose_invitations_fail_may_interrupt_a_copy_ever_more_rarely():
-    now, interrupted_at = 0, []
-    inviters = Inviters(lambda: now)
+    inviters, interrupted_at = Inviters(), []
     for now in range(200):
-        if inviters.may_interrupt(b"liar"):
+        if inviters.may_interrupt(b"liar", now):
             interrupted_at.append(now)
             inviters.serve(b"liar")
-            inviters.end_turn(joined=False)
-    assert interrupted_at == [0, 11, 32, 73, 154] and inviters.may_interrupt(b"honest")
+            inviters.end_turn(now, joined=False)
+    assert interrupted_at == [0, 11, 32, 73, 154] and inviters.may_interrupt(b"honest", 200)

@@ -6,6 +6,7 @@ from unittest import mock
 from bench.membership import is_renewed, revoke
 from tenfold.base.waiting import abandon
 from tenfold.errors import TenfoldError
+from tenfold.protocol.membership.renewal import Next, Turn
 from tenfold.server.limits.budget import Budget
 from tests.repair.scripts import restored
 from tests.simulation.machines import outcome
@@ -135,7 +136,7 @@ async def test_and_although_a_holder_answers_at_once_but_never_renews_its_slot(w
     file = await world.device().create(b"minutes")
     idler, gone = world.holders(file)[:2]
     [duty] = idler.server.membership._duties.values()
-    duty.renewal.attend = mock.AsyncMock(return_value=(60.0, False))
+    duty.rules._renewal.consider = mock.Mock(return_value=Turn(Next.REST, 60.0))
     await revoke(world, [gone])
     await world.until(lambda: is_renewed(world), 180)
     await file.append(b"!")

@@ -269,7 +269,7 @@ async def a_claim_hides_behind_an_unsaved_version(world):
 NO_POLL = edit("peers.groups:Groups.confirm", "if self.are_poll(index, slots, view, spare):", "if True:")
 ANY_STAMP = edit("protocol.file.witnesses:Witnesses.add", "setdefault(standing.stamp,", "setdefault(0,")
 NEVER_OUTBID = swap("protocol.file.witnesses.Witnesses.are_outbid", lambda *_: False)
-NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
+NO_JOIN = edit("protocol.membership.seating:Seating.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
 SCHEDULES = [
     (
@@ -304,7 +304,7 @@ SCHEDULES = [
     (
         power_fails_just_after_stand_ins_join,
         14,
-        edit("server.membership.seat:Seat._store", "encode(stored)", "encode(replace(stored, kept=NO_SLOT))"),
+        edit("protocol.membership.seating:Seating.stored", "**changes)\n", "**changes | {'kept': NO_SLOT})\n"),
     ),
     (
         one_of_four_survivors_sleeps_for_an_hour,

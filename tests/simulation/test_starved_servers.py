@@ -8,10 +8,11 @@ from unittest import mock
 import pytest
 
 from tenfold.base.waiting import together
+from tenfold.protocol.membership import renewal
 from tenfold.protocol.membership.certificates import ENDORSERS
 from tenfold.protocol.wire.group_messages import Endorse, Invite, News
 from tenfold.server.limits.budget import Chore
-from tenfold.server.membership import joining, renewal
+from tenfold.server.membership import joining
 from tenfold.server.membership.seat import Seat
 from tests.simulation.test_renewal import retire_a_councillor
 from tests.simulation.test_stolen_keys import view_on

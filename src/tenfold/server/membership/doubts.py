@@ -19,7 +19,6 @@ from tenfold.protocol.wire.group_messages import AskHistory, Configuration, Hist
 from tenfold.server.membership.seat import Seat
 from tenfold.store.store import Store
 
-HOUR_S = 3600.0
 GONE_HOURS = 7 * 24
 """Once a doubt is this old, a server that does not answer is taken to have lost its disk, as if it were revoked."""
 _PREFIX = b"doubt/"
@@ -103,7 +102,8 @@ def add_hour(seat: Seat) -> None:
 
 
 def has_cases(seat: Seat) -> bool:
-    return bool(_cases(seat))
+    keys = (key for key, _ in seat.local.store.meta_items(_PREFIX))
+    return any(seat.group.holds(key[len(_PREFIX) :]) for key in keys)
 
 
 async def history(seat: Seat, request: AskHistory) -> History:

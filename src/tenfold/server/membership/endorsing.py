@@ -124,7 +124,7 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_silent: Callable[[by
         return True
     if is_silent(incumbent):  # Its heartbeats have been tried already.
         return True
-    unrenewed, left_s = seat.unrenewed()
+    unrenewed, left_s = seat.unrenewed(local.host.now())
     if slot in unrenewed and left_s <= 0:
         return True
     seen = await _probe(seat, incumbent, is_silent)

@@ -3,37 +3,33 @@
 So holders take turns, and one whose invitations come to nothing may interrupt a planned move ever more rarely.
 """
 
-from collections.abc import Callable
-
-from tenfold.server.membership.seat import Invitation
+from tenfold.protocol.membership.seating import Invitation
 
 FRESH_S = 30.0
 PAUSE_S = (10.0, 24 * 3600.0)
 
 
 class Inviters:
-    def __init__(self, now: Callable[[], float]) -> None:
-        self._now = now
+    def __init__(self) -> None:
         self._served = b""
         self._waiting: dict[bytes, tuple[float, Invitation]] = {}
         """Each holder's latest, in the order of their turns."""
         self._failed: dict[bytes, tuple[float, float]] = {}
         """When each holder's last invitation failed, and for how long it may then not interrupt."""
 
-    def may_interrupt(self, inviter: bytes) -> bool:
-        return inviter not in self._failed or self._now() > sum(self._failed[inviter])
+    def may_interrupt(self, inviter: bytes, now: float) -> bool:
+        return inviter not in self._failed or now > sum(self._failed[inviter])
 
-    def queue(self, inviter: bytes, invitation: Invitation) -> None:
+    def queue(self, inviter: bytes, invitation: Invitation, now: float) -> None:
         if inviter != self._served:
-            self._waiting[inviter] = self._now(), invitation
+            self._waiting[inviter] = now, invitation
 
     def serve(self, inviter: bytes) -> None:
         self._served = inviter
         self._waiting.pop(inviter, None)
 
-    def end_turn(self, *, joined: bool) -> Invitation | None:
+    def end_turn(self, now: float, *, joined: bool) -> Invitation | None:
         """Returns the next invitation."""
-        now = self._now()
         if joined:
             self._waiting.clear()
             self._failed.pop(self._served, None)

@@ -5,16 +5,16 @@ The others see in their views and heartbeats whether there is work, and ask the 
 """
 
 from functools import partial
+from typing import NamedTuple
 
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.peers.polls import Answers
 from tenfold.protocol.membership import eras, succession
-from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.group_messages import Invite, Poll, Reopen, Seen
-from tenfold.server.membership import joining
-from tenfold.server.membership.heartbeat import BEAT_TICKS, TICK_S, Heartbeat
-from tenfold.server.membership.letdowns import Letdowns
-from tenfold.server.membership.seat import Seat
+from tenfold.protocol.membership.actions import Send
+from tenfold.protocol.membership.letdowns import Letdowns
+from tenfold.protocol.membership.seating import Answers, Conditions, Seating
+from tenfold.protocol.membership.silence import Silence
+from tenfold.protocol.membership.view import NO_SLOT, View
+from tenfold.protocol.wire.group_messages import Invite, Reopen, Seen
 
 REPLACER_S = 60.0
 HOLDER_S = 300.0
@@ -24,7 +24,6 @@ DEPUTY_S = 6.0
 """How long the other witnesses leave a vacancy to the first, which may be a liar or may not see it."""
 NEXT_DEPUTY_S = 2.0
 """Each waits this much longer than the one before."""
-PROBE_S = 1.0
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one."""
 
@@ -37,15 +36,40 @@ def _gist(seen: Seen | None) -> Gist:
     return (seen.aim, seen.room > 0) if seen else None
 
 
+class Leisure(NamedTuple):
+    """How long there is no need to poll the council, if those to be `probed` answer as expected."""
+
+    rest_s: float
+    probed: tuple[bytes, ...] = ()
+    deputy_s: float | None = None
+    """If it is the leader that is probed: how long this witness leaves a vacancy to those ahead of it."""
+    at: float = 0.0
+
+
+class Plan(NamedTuple):
+    """What a poll has shown to be needed. Only a witness that `leads` acts on it."""
+
+    rest_s: float
+    leads: bool
+    changes: list[succession.Change]
+    view: View
+    answers: Answers
+    at: float
+    is_joinable: bool
+    reopens: bool
+
+    @property
+    def is_urgent(self) -> bool:
+        return any(change.urgent for change in self.changes)
+
+
 class Replacer:
-    def __init__(self, seat: Seat, heartbeat: Heartbeat) -> None:
+    def __init__(self, seat: Seating, now: float) -> None:
         self._seat = seat
-        self._local = seat.local
-        self._heartbeat = heartbeat
         self._vacant_since: float | None = None
         self._given_up: list[bytes] = []
         """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
-        self._poll_at = seat.local.host.now() + HOLDER_S
+        self._poll_at = now + HOLDER_S
         self._invited: list[succession.Change] = []
         self._letdowns = Letdowns()
         self._handled: object = None
@@ -57,52 +81,48 @@ class Replacer:
         """Whether something may happen of which nobody will tell this server."""
         return bool(self._watched)
 
-    async def leisure_s(self) -> float:
-        """How long there is no need to poll the council, unless something happens."""
-        seat, now = self._seat, self._local.host.now()
+    def leisure(self, conditions: Conditions, now: float) -> Leisure:
+        seat, silence = self._seat, conditions.silence
         due_at = self._letdowns.due_at(seat.view, self._invited)
-        if now < seat.hurried_until or self._local.finds_successors or now >= min(self._poll_at, due_at):
-            return 0.0
-        silent = [slot for slot, key in enumerate(seat.holders) if not self.is_lively(key)]
-        vacant, rest_s = self._given_up_on(silent, hurried=False)
+        if now < seat.hurried_until or conditions.finds_successors or now >= min(self._poll_at, due_at):
+            return Leisure(0.0)
+        silent = [slot for slot, key in enumerate(seat.holders) if not silence.is_lively(key)]
+        vacant, rest_s = self._given_up_on(silent, silence, now, hurried=False)
         covered = {change.slot for change in self._invited if change.urgent}
         troubled = not covered.issuperset(vacant) or len(set(seat.holders)) < TOTAL_SHARES
         self._vacant_since = (self._vacant_since or now) if troubled or vacant else None
         rest_s = min(rest_s, self._poll_at - now, due_at - now)
         if not troubled and self._handled == self._situation():
-            answers = await self._probe(*self._watched)
-            changed = any(_gist(answers.get(key)) != gist for key, gist in self._watched.items())
-            return 0.0 if changed else min(rest_s, self._watch_s())
+            return Leisure(min(rest_s, self._watch_s()), tuple(self._watched))
         self._forget()
-        if not vacant and self._is_placed():
-            return rest_s
+        if not vacant and seat.is_placed:
+            return Leisure(rest_s)
         turns = succession.in_turn(seat.view, seat.group.prefix)
-        ahead = [key for key in turns[: turns.index(self._local.key)] if self.is_lively(key)]
-        leader = (await self._probe(*ahead[:1])).get(ahead[0]) if ahead else None
+        ahead = [key for key in turns[: turns.index(seat.key)] if silence.is_lively(key)]
+        if not ahead:
+            return Leisure(0.0)
+        return Leisure(min(rest_s, REPLACER_S), (ahead[0],), NEXT_DEPUTY_S * (len(ahead) - 1), now)
+
+    def leisure_s(self, leisure: Leisure, answers: Answers) -> float:
+        """What is left of it, now that those who were probed have had their time to answer."""
+        if leisure.deputy_s is None:
+            is_changed = any(_gist(answers.get(key)) != gist for key, gist in self._watched.items())
+            return 0.0 if is_changed else leisure.rest_s
+        leader = answers.get(leisure.probed[0])
         if not (leader and (leader.witness or (leader.aim != NO_SLOT and not leader.debt))):
             return 0.0
         if self._vacant_since is not None:
-            return self._vacant_since + DEPUTY_S + NEXT_DEPUTY_S * (len(ahead) - 1) - now
-        return min(rest_s, REPLACER_S)
+            return self._vacant_since + DEPUTY_S + leisure.deputy_s - leisure.at
+        return leisure.rest_s
 
-    def is_lively(self, key: bytes) -> bool:
-        """A holder that has left several heartbeats unanswered has had its time, though it is not yet absent."""
-        return self._heartbeat.quiet_s(key) < (BEAT_TICKS + 2) * TICK_S and not self._heartbeat.is_absent(key)
-
-    def worth_waiting_for(self) -> list[bytes]:
+    def plan(self, answers: Answers, conditions: Conditions, now: float) -> Plan:
         seat = self._seat
-        keys = *seat.view.everyone, *self._local.book.roster.placement.councillors(seat.group)
-        return [key for key in keys if self.is_lively(key)]
-
-    async def supervise(self, answers: Answers) -> float:
-        """Act on a poll. Returns the longest rest."""
-        seat, local, now = self._seat, self._local, self._local.host.now()
-        view, council = seat.view, local.book.roster.placement.council(seat.group)
+        view, council = seat.view, seat.book.roster.placement.council(seat.group)
         self._forget()
         self._poll_at = now + HOLDER_S
         hurried = now < seat.hurried_until
-        vacant, rest_s = self._vacancies(answers, hurried)
-        reopens = seat.loss.is_wanted and seat.has_lost_disks(answers)
+        vacant, rest_s = self._vacancies(answers, conditions.silence, now, hurried=hurried)
+        reopens = conditions.wants_era and seat.has_lost_disks(answers)
         joinable = reopens or seat.may_adopt_from(answers)
         self._letdowns.judge(view, answers, now)
         planner = partial(succession.plan, view, council, vacant=vacant, remembered=seat.homes)
@@ -111,49 +131,46 @@ class Replacer:
             changes = [change for change in changes if change.slot in vacant]
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
-        if not (urgent or seat.wake.is_set()):  # A request that came during the poll gets a poll of its own.
+        if not (urgent or conditions.is_woken):  # A request that came during the poll gets a poll of its own.
             seat.hurried_until = 0.0
-        overdue = self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S
-        if not (
+        leads = (
             hurried
-            or overdue
-            or local.finds_successors
-            or eras.recalled(view, answers)  # The leader may be one that lacks nothing, and seldom polls.
-            or succession.first_replacer(view, seat.group.prefix, answers) == local.key
-        ):
-            return DEPUTY_S if urgent else min(rest_s, REPLACER_S)
-        if not urgent:
-            await joining.hand_over(seat, answers)
-            if changes and (early_s := seat.moved_at + PLANNED_S - now) > 0:
-                return early_s
+            or (self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S)
+            or conditions.finds_successors
+            or bool(eras.recalled(view, answers))  # The leader may be one that lacks nothing, and seldom polls.
+            or succession.first_replacer(view, seat.group.prefix, answers) == seat.key
+        )
+        return Plan(DEPUTY_S if urgent and not leads else rest_s, leads, changes, view, answers, now, joinable, reopens)
+
+    def invite(self, plan: Plan, conditions: Conditions) -> tuple[list[Send], float]:
+        """Carry a plan out. Returns the messages, and the longest rest."""
+        seat, changes, answers, now = self._seat, plan.changes, plan.answers, plan.at
+        if changes and not plan.is_urgent and (early_s := seat.moved_at + PLANNED_S - now) > 0:
+            return [], early_s
         # A preferred server that was silent or had no room may be able to take its slot at any time.
-        wanted = [server.key for server in council[:TOTAL_SHARES] if server.key not in view.servers]
+        wanted = [key for key in seat.councillors[:TOTAL_SHARES] if key not in plan.view.servers]
         coming = [key for key, seen in answers.items() if seen.aim != NO_SLOT]
         self._watched = {key: _gist(answers.get(key)) for key in (*wanted, *coming)}
+        sends = []
         for slot, key, is_urgent in changes:
             self._watched[key] = slot, answers[key].room > 0
-            if reopens:
-                local.send(key, Reopen.of(seat.group), lambda _: None)
+            if plan.reopens:
+                sends.append(Send(key, Reopen.of(seat.group)))
             if now >= seat.rests[slot].until:
-                local.send(key, Invite(seat.group, slot, is_urgent, answers[key].room), lambda _: None)
+                sends.append(Send(key, Invite(seat.group, slot, is_urgent, answers[key].room)))
         self._invited = changes
-        if joinable and not seat.wake.is_set():
+        if plan.is_joinable and not conditions.is_woken:
             self._handled = self._situation()
-        if not self._is_placed():
+        if not seat.is_placed:
             self._poll_at = now + REPLACER_S
         could_bid = [one for one in changes if now >= seat.rests[one.slot].until and seat.could_take_over(answers)]
         self._letdowns.note_invited(could_bid, now)
-        return min(rest_s, self._watch_s())
-
-    def _is_placed(self) -> bool:
-        """Whether the view has the holders and the council that the roster prefers."""
-        council = self._local.book.roster.placement.councillors(self._seat.group)
-        return set(council[:TOTAL_SHARES]) == set(self._seat.holders) and self._seat.has_council()
+        return sends, min(plan.rest_s, self._watch_s())
 
     def _situation(self) -> object:
         seat, coming = self._seat, {change.slot: change.server for change in self._invited}
         holders = [coming.get(slot, key) for slot, key in enumerate(seat.holders)]
-        return self._local.book.roster.serial, seat.has_council(), holders, seat.missed.copy()
+        return seat.book.roster.serial, seat.has_council(), holders, seat.missed.copy()
 
     def _forget(self) -> None:
         self._handled, self._invited, self._watched = None, [], {}
@@ -161,36 +178,35 @@ class Replacer:
     def _watch_s(self) -> float:
         return MOVING_S if any(self._watched.values()) else REPLACER_S
 
-    async def _probe(self, *keys: bytes) -> Answers:
-        request = Poll(self._seat.group, self._local.book.roster.serial, self._seat.view.mark)
-        return await self._local.ask_all(keys, request, Seen, PROBE_S)
-
-    def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
+    def _vacancies(self, answers: Answers, silence: Silence, now: float, *, hurried: bool) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""
         servers = self._seat.holders
         # One that cannot call out answers polls, but finishes none of its own, and refuses heartbeats.
-        able = {key for key, seen in answers.items() if seen.informed or not self._heartbeat.is_absent(key)}
-        vacant, rest_s = self._given_up_on([slot for slot, key in enumerate(servers) if key not in able], hurried)
-        self._given_up = [servers[slot] for slot in vacant if self._heartbeat.is_absent(servers[slot])]
+        able = {key for key, seen in answers.items() if seen.informed or not silence.is_absent(key)}
+        silent = [slot for slot, key in enumerate(servers) if key not in able]
+        vacant, rest_s = self._given_up_on(silent, silence, now, hurried=hurried)
+        self._given_up = [servers[slot] for slot in vacant if silence.is_absent(servers[slot])]
         for slot, key in enumerate(servers):
             if servers.count(key) > 1 and key in answers and answers[key].witness and answers[key].kept != slot:
                 vacant.append(slot)
         return sorted(vacant), min(rest_s, REPLACER_S)
 
-    def _given_up_on(self, silent: list[int], hurried: bool) -> tuple[list[int], float]:
+    def _given_up_on(
+        self, silent: list[int], silence: Silence, now: float, *, hurried: bool
+    ) -> tuple[list[int], float]:
         """The slots whose holders have had their time to answer or to renew, and when the next will have."""
         grace_s = succession.grace_s(len(silent))
         vacant, rest_s = [], HOLDER_S
         for slot in silent:
             key = self._seat.holders[slot]
-            if hurried or key in self._local.book.roster.barred or key in self._given_up:
+            if hurried or key in silence.barred or key in self._given_up:
                 vacant.append(slot)
-            elif self._heartbeat.is_absent(key):
-                if (left_s := grace_s - self._heartbeat.quiet_s(key)) > 0:
+            elif silence.is_absent(key):
+                if (left_s := grace_s - silence.quiet_s(key)) > 0:
                     rest_s = min(rest_s, left_s)
                 else:
                     vacant.append(slot)
         # Those lost together are noticed a few ticks apart. Replacing only the first would give the rest a long grace.
         vacant = list(silent) if vacant and not grace_s else vacant
-        unrenewed, left_s = self._seat.unrenewed()
+        unrenewed, left_s = self._seat.unrenewed(now)
         return (vacant, min(rest_s, left_s)) if left_s > 0 else (sorted({*vacant, *unrenewed}), rest_s)

@@ -8,7 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from tenfold.peers.polls import Answers
+from tenfold.protocol.membership.seating import Answers
 from tenfold.protocol.membership.succession import Change
 from tenfold.protocol.membership.view import NO_SLOT, View
 

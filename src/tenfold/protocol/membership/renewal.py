@@ -1,0 +1,94 @@
+"""Moving a group to a new generation, which takes the power from retired and revoked keys. See `certificates.py`.
+
+A holder's word does not count while it renews its tenure. So holders take turns, and only in a sound group. The view
+shows whose turn it is.
+"""
+
+import enum
+import math
+from typing import NamedTuple
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.seating import Answers, Seating
+from tenfold.protocol.membership.silence import Silence
+
+TURN_S = 3.0
+"""How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
+PACE_S = 1.0
+"""Each slot begins this long after the one before."""
+GROUP_S = 4.0
+"""A revocation renews nearly every group. They begin in turn, so that a server has about this long for each."""
+
+
+def delay_s(group: Group, servers: int) -> float:
+    """Neighbouring groups have the same servers, so the order is that of the prefixes read backwards."""
+    place = int(f"{group.prefix:0{group.bits}b}"[::-1], 2) / (1 << group.bits)
+    return place * GROUP_S * max(0.0, (TOTAL_SHARES << group.bits) / servers - 1)
+
+
+class Next(enum.Enum):
+    REST = enum.auto()
+    WATCH = enum.auto()
+    """Rest, though this holder's turn may come without anyone telling it."""
+    RENEW = enum.auto()
+    POLL_AND_RENEW = enum.auto()
+    POLL_AND_HAND_OVER = enum.auto()
+
+
+class Turn(NamedTuple):
+    next: Next
+    rest_s: float = math.inf
+
+
+class Renewal:
+    def __init__(self, seat: Seating) -> None:
+        self._seat = seat
+        self._due_since = math.inf
+        self._generation = 0
+        self._begins_at = -math.inf
+
+    def schedule(self, now: float) -> float | None:
+        """If a new generation has just come, how long the group waits for its turn."""
+        seat, generation = self._seat, self._seat.generation
+        if generation <= max(self._generation, min(holder.generation for holder in seat.view.holders)):
+            return None
+        wait_s = delay_s(seat.group, len(seat.book.roster.placement.servers))
+        self._generation, self._begins_at = generation, now + wait_s
+        return wait_s
+
+    def consider(self, silence: Silence, now: float) -> Turn:
+        seat = self._seat
+        view, generation = seat.view, seat.generation
+        if now < self._begins_at and seat.slot not in seat.unrenewed(now)[0]:  # If it is, it has heard late.
+            return Turn(Next.REST, self._begins_at - now)  # A timer may fire early.
+        present = [slot for slot, key in enumerate(view.servers) if silence.is_lively(key)]
+        due = [slot for slot in present if view.holders[slot].generation < generation]
+        # The council is the first witness's to renew, but that may be a liar too.
+        queue = due if seat.slot in due or view.councils[0].serial >= generation else present
+        if not (len(present) >= WRITE_QUORUM and seat.witness and seat.slot in queue):
+            self._due_since = math.inf
+            return Turn(Next.WATCH if seat.slot in queue else Next.REST)
+        self._due_since = min(now, self._due_since)
+        # The pace must not use up the wait for those ahead, or slow turns would overlap and leave too few witnesses.
+        waited_s = now - self._due_since - (PACE_S * seat.slot if queue is due else 0.0)
+        if waited_s < 0:
+            return Turn(Next.REST, -waited_s)
+        if waited_s < TURN_S * queue.index(seat.slot):
+            return Turn(Next.REST, PACE_S)
+        if queue is not due:
+            return Turn(Next.POLL_AND_HAND_OVER)
+        # A turn that has just ended well shows the group sound, unless another is still under way.
+        settled = sum(view.bids[slot].tenure.rank == view.holders[slot].rank for slot in present)
+        follows = len(due) < len(present) == settled and now < seat.moved_at + TURN_S
+        return Turn(Next.RENEW if follows else Next.POLL_AND_RENEW)
+
+    def is_sound(self, answers: Answers) -> bool:
+        seat = self._seat
+        witnesses = sum(seen.witness for seen in quorum.holders_among(seat.view, answers).values())
+        return seat.witness and witnesses >= WRITE_QUORUM and seat.could_publish(answers)
+
+    def take_turn(self) -> None:
+        self._due_since = math.inf
