@@ -75,3 +75,32 @@ def a_source_goes_into_debt(without=""):
         schedule.round(source, [councillor, other])
     schedule.finish(joiner, [councillor, source])
     return Result(1, schedule.state.saved, "" if stale_read(schedule.state) is None else "stale read")
+
+
+def holders_return_to_debtors(at_once=3, lost=(), without=""):
+    """Six are cut off and replaced early, miss a save, and take their slots back before any debt is paid.
+
+    So many bid `at_once`. Only one holder besides the stand-ins has the save, and the `lost` servers lose their disks
+    once the bids are out.
+    """
+    everyone = range(21)
+    schedule = Schedule(Setup(10, 7, 21, (tuple(everyone),), 7, 3, key_notes=True, early=True, without=without))
+    for slot in range(6):
+        schedule.do("stand_in", 10 + slot, slot)
+        schedule.finish(10 + slot, everyone[6:])
+    schedule.acknowledge(range(15, 8, -1))
+    for first in range(0, 6, at_once):
+        returning = range(first, min(first + at_once, 6))
+        for n in returning:
+            schedule.do("gossip", 6, n)
+            schedule.do("join", n, n)
+            schedule.round(n, everyone)
+        for n in () if first else lost:
+            schedule.do("wipe", n)
+        for n in returning:
+            schedule.finish(n, everyone)  # Those that lack the save answer first.
+    failure = "" if schedule.recover(everyone) else "never recovers"
+    for n in range(6):  # A join that has lost a source is tried again.
+        if not (schedule.state.servers[n].witness or schedule.join(n, n, everyone)):
+            failure = failure or "not handed back"
+    return Result(1, schedule.state.saved, failure if stale_read(schedule.state) is None else "stale read")
