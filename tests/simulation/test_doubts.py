@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from tenfold.protocol.membership import duty
 from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
@@ -175,7 +176,7 @@ def test_a_doubt_that_is_dropped_too_soon_is_caught(bug):
 @pytest.mark.parametrize("gone", [3, 5])
 @simulated(servers=16, group_bits=0, converges=False)
 async def test_an_interrupted_write_heals_where_holders_are_gone_for_good(world, gone, ending, monkeypatch):
-    monkeypatch.setattr(doubts, "HOUR_S", 1.0)
+    monkeypatch.setattr(duty, "HOUR_S", 1.0)
     monkeypatch.setattr(doubts, "GONE_HOURS", 20)
     file, holders = await written_to(world, 1)
     await displace(world, file, holders[-gone:])
