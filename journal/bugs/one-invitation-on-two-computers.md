@@ -10,4 +10,4 @@ Each device makes the member's secret when it joins, and their list of aliases f
 
 The app now makes a small file whose cap follows from the invitation, and reads it back. Only one device can give it its first version. The winner deletes it after its first saves, and a deleted one also means that the invitation is used. Until the servers have answered, no recovery code is shown, and a device that came second shows nothing but the warning.
 
-`tenfold join` makes no such claim, so two commands in the same second can still split a member.
+`tenfold join` at first made no such file, so two commands in the same second could still split a member. Both now share one function. A command that comes second removes the keys that it has just made, which would keep the recovery code out.

@@ -5,8 +5,9 @@ from contextlib import suppress
 
 import pytest
 
+from tenfold.cli.main import main
 from tenfold.client.api.grid import connect
-from tenfold.client.api.joining import begin_as_member, join
+from tenfold.client.api.joining import UsedInvitationError, begin_as_member, join
 from tenfold.config.invitations import Invitation
 from tenfold.errors import TenfoldError
 from tenfold.format.deed import Role
@@ -40,12 +41,25 @@ async def test_of_two_devices_that_join_with_one_invitation_at_once_only_one_bec
     assert await finish(homes[outcomes.index(False)], anew=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the app makes a claim before its first saves")
 async def test_of_two_commands_that_join_with_one_invitation_at_once_only_one_succeeds(shared_grid, tmp_path):
     invitation, homes = Invitation.parse(invite(shared_grid), Role.MEMBER), [tmp_path / "desk", tmp_path / "laptop"]
     for home in homes:
         await join(home, invitation)
-    assert not all([await begin_as_member(home) for home in homes])
+    outcomes = await asyncio.gather(*map(begin_as_member, homes), return_exceptions=True)
+    assert {type(outcome) for outcome in outcomes} == {bool, UsedInvitationError} and True in outcomes
+
+
+def test_the_command_that_came_second_can_join_with_the_recovery_code(shared_grid, tmp_path, monkeypatch):
+    async def overtaken(*arguments, **options):
+        await join(*arguments, **options)
+        tenfold("join", code, "--home", desk)
+
+    code, desk, laptop = invite(shared_grid), tmp_path / "desk", tmp_path / "laptop"
+    monkeypatch.setattr("tenfold.cli.join.join", overtaken)
+    assert main(["join", code, "--home", str(laptop)]) == 4
+    tenfold("mkdir", "home:notes", "--home", desk)
+    tenfold("join", tenfold("recovery-code", "--home", desk).text, "--home", laptop)
+    assert "notes" in tenfold("ls", "home:", "--home", laptop).text
 
 
 def test_a_joining_that_fails_advises_no_command(make_grid, computer):

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from tenfold.cli.asking import agrees
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
-from tenfold.client.api.joining import begin_as_member, fetch_roster, finish_joining, join, recovery_code
+from tenfold.client.api.joining import (
+    UsedInvitationError,
+    begin_as_member,
+    fetch_roster,
+    finish_joining,
+    join,
+    recovery_code,
+)
 from tenfold.client.api.rekeying import follow_aliases, is_exposed, note_former_key, take_caps_back
 from tenfold.config.device import load_device
 from tenfold.config.invitations import Invitation
@@ -53,10 +60,16 @@ async def _join(arguments: argparse.Namespace) -> None:
         return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
     if not (has_begun := await finish_joining(arguments.home, keys, anew=arguments.anew)):
         await join(arguments.home, invitation, known=known, roster=arguments.roster, anew=arguments.anew)
+    if not (keys.secret or has_begun):
+        try:
+            has_begun = await begin_as_member(arguments.home, anew=arguments.anew)
+        except UsedInvitationError:  # The new keys open nothing, and would be in the way of the recovery code.
+            (arguments.home / KEYS_FILE).unlink()
+            raise
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
-        if not (has_begun or await begin_as_member(arguments.home)):
+        if not has_begun:
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)

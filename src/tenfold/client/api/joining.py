@@ -1,18 +1,27 @@
-"""Making a member's device from an invitation or a recovery code."""
+"""Making a member's device from an invitation or a recovery code.
+
+Each device that joins with an invitation makes a secret of its own, so two could not see each other's files. Before its
+first saves, a device therefore makes a small marker file whose cap follows from the invitation alone, and which only
+one of them can make. Once those saves are made it deletes the marker, since the member's usage then shows that the
+invitation is used.
+"""
 
 from collections.abc import Sequence
 from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 from tenfold.admin.census import Census
-from tenfold.client.api.grid import connect
+from tenfold.client.api.grid import Grid, connect
 from tenfold.client.api.rekeying import follow_aliases
-from tenfold.client.api.usage import usage_of
+from tenfold.client.api.usage import own_usage, usage_of
 from tenfold.client.directory.moves.leaving import HOME
+from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import Keys, check_unused, read_roster
-from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import tagged_hash
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.addresses import AddressBook
@@ -23,6 +32,12 @@ FIRST_SAVE_S = 5
 
 class UsedInvitationError(RefusedError):
     """The member has joined before, and only the recovery code leads to their files."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "this invitation has been used, and would not bring that device's files here; run 'tenfold recovery-code'"
+            " there and join with what it prints, or add --anew if that device and its recovery code are lost"
+        )
 
 
 async def join(
@@ -56,30 +71,57 @@ async def join(
         await follow_aliases(home)
 
 
-async def begin_as_member(home: Path) -> bool:
-    """A new member's first saves. Returns whether the servers now know that the invitation is used."""
+async def begin_as_member(home: Path, *, anew: bool = False) -> bool:
+    """A new member's first saves. Returns whether the servers now know that the invitation is used.
+
+    Raises `UsedInvitationError` if another device has come first. With `anew`, the member does without its files.
+    """
+    keys = load_device(home).keys
     try:
         async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
+            # Another program on this device may have made the first saves meanwhile.
+            if not (anew or await _mark_invitation(grid, keys)) and await is_unmade(grid.aliases.directory.file):
+                raise UsedInvitationError
             await grid.aliases.make(new_secret=True)
             with suppress(TenfoldError):  # Whoever misses it is told how to make it.
                 await grid.aliases.provide(HOME)
+            with suppress(TenfoldError):
+                await grid.file(_marker(keys)).delete()
+    except UsedInvitationError:
+        raise
     except TenfoldError:  # The list is also made when it is first needed.
         return False
     return True
 
 
+async def _mark_invitation(grid: Grid, keys: Keys) -> bool:
+    """Returns whether the marker is this device's."""
+    file, mine = grid.file(_marker(keys)), tagged_hash("joining-claim", keys.secret)
+    try:
+        if await is_unmade(file):
+            if (await own_usage(grid.peers)).used_bytes:
+                return False
+            await grid.create(mine, cap=_marker(keys), history=False)
+        return await file.read() == mine
+    except DeletedError:
+        return False
+
+
+def _marker(keys: Keys) -> WriteCap:
+    return WriteCap(tagged_hash("joining", keys.seed))
+
+
 async def finish_joining(home: Path, keys: Keys, *, anew: bool) -> bool:
     """Whether a run with this invitation was cut off there before its first saves, which have now been made."""
     try:
-        if keys.secret or (device := load_device(home)).keys.seed != keys.seed:
+        if keys.secret or load_device(home).keys.seed != keys.seed:
             return False
         async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
             try:
                 if await grid.aliases.directory.entries():
                     return False
             except NotFoundError:
-                if not anew:  # Another device may have used it since.
-                    await _check_first_use(device.keys, device.book())
+                return await begin_as_member(home, anew=anew)
             await grid.aliases.provide(HOME)
             return True
     except UsedInvitationError:
@@ -100,10 +142,7 @@ async def _check_first_use(keys: Keys, book: AddressBook) -> None:
         peers.groups.book.take_moves(book.moves.values())
         (used_bytes,) = (await usage_of(peers, [identity.admission.key])).values()
     if used_bytes:
-        raise UsedInvitationError(
-            "this invitation has been used, and would not bring that device's files here; run 'tenfold recovery-code'"
-            " there and join with what it prints, or add --anew if that device and its recovery code are lost"
-        )
+        raise UsedInvitationError
 
 
 async def fetch_roster(invitation: Invitation, known: Sequence[ServerEntry]) -> AddressBook:
