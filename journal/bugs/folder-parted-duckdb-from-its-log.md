@@ -20,5 +20,11 @@ One more commit and a kill then left a database without the replayed row. The de
 Both steps had started together. The database's failed on the log that was still there, and a single pass repeats no failed step. The same happened in the folders that fetched it.
 The database now waits for its log's removal. `test_its_commits_stay_on_the_grid_until_the_database_has_them` and the next test show it.
 
-Two files cannot change in one save, so others still see the last checkpoint while the database is being sent, or if that fails, as they did with 0.6.0. A third test is expected to fail for that.
-The other order would put the new database beside the old log, and a mount or a 0.6.0 folder would play those commits into it twice.
+Two files cannot change in one save, so others still saw the last checkpoint while the database was being sent, or if that failed.
+
+| Option | Outcome |
+|---|---|
+| Upload the database as a new file, and change both names in one edit of the directory | Not built. The database would get a new cap, and leave its history and its sharers behind |
+| Send the database first, and then remove the log | Chosen. We had ruled it out, believing that the log would be played twice. A trial with DuckDB 2.0.1 showed that it refuses a log from an earlier checkpoint, with a clear error. Folders fetch no database beside a live log, so they keep the old pair and say that they wait |
+
+The log of an older DuckDB does not name its checkpoint, and could be played twice on a mount, which would be worse than an old answer. Such a log still goes first, and is in the trash meanwhile.

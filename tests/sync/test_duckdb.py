@@ -1,6 +1,7 @@
 """A DuckDB database never meets another device's log."""
 
 import fcntl
+import shutil
 import subprocess
 import sys
 
@@ -103,15 +104,44 @@ def test_so_they_do_if_its_program_opens_it_again_at_once(a, b, upgraded):
     assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two files cannot change in one save")
-async def test_and_if_the_database_cannot_be_sent_once_its_log_has_gone(a, b, upgraded, monkeypatch):
+@pytest.mark.parametrize("failing", ["_send", "_remove_remote"])
+async def test_a_synced_logs_commits_stay_if_sending_its_database_or_removing_it_fails(
+    a, b, on_grid, upgraded, monkeypatch, failing
+):
     async def fail(*_):
         raise UnavailableError("the line is cut")
 
     query(a / "d.db", "INSERT INTO t VALUES (2)")
-    monkeypatch.setattr(Steps, "_send", fail)
+    monkeypatch.setattr(Steps, failing, fail)
     await a.once_in_process(), b.once(code=None)
-    assert "(1,)" in query(b / "d.db", "FROM t")
+    assert (
+        "d.db.wal" in on_grid() and query(shutil.copytree(b.top, f"{b.top} copy") + "/d.db", "FROM t") == "[(0,), (1,)]"
+    )
+    a.once(), b.once()
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
+
+
+def test_duckdb_refuses_a_log_that_its_database_has_taken_in(a):
+    """Mounts can see the two together, until the folder that has sent the database removes the log."""
+    query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
+    log = (a / "d.db.wal").read_bytes()
+    query(a / "d.db", "INSERT INTO t VALUES (2)"), (a / "d.db.wal").write_bytes(log)
+    assert databases.names_its_checkpoint(log)
+    with pytest.raises(duckdb.IOException, match="checkpoint"):
+        duckdb.connect(a / "d.db")
+
+
+async def test_a_log_that_could_be_played_twice_goes_before_its_database_is_saved(a, root, upgraded, monkeypatch):
+    async def remove(steps, step, original=Steps._remove_remote):
+        seen.append(await steps._grid.file(steps._remote.entries["d.db"].cap).read())
+        await original(steps, step)
+
+    seen, old = [], (a / "d.db").read_bytes()
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    monkeypatch.setattr(databases, "names_its_checkpoint", lambda start: False)
+    monkeypatch.setattr(Steps, "_remove_remote", remove)
+    await a.once_in_process()
+    assert seen == [old] and (root / "d.db").open().read() == (a / "d.db").read_bytes()
 
 
 def test_it_is_not_deleted_from_under_a_program_that_has_replayed_it(a, b, upgraded):

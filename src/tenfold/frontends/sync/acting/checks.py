@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import Container
 
 from tenfold.client.directory.databases import starts_database
 from tenfold.client.directory.entry import Entry, Kind
@@ -108,11 +109,23 @@ class Checks:
             if await holder.has_other_names(entry):
                 raise PathError(f"the directory {entry.name!r} has another name, under which this would go too")
 
-    async def idle_on_grid(self, path: str, entry: Entry) -> None:
-        if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
+    async def spent_logs(self, path: str) -> dict[str, Entry]:
+        """The logs that an earlier release has synced, and that the folder's database has since taken in."""
+        logs = {}
+        for at in (path + ending for ending in databases.DUCKDB_LOGS):
+            was, log, place = self._folder.record.synced.get(at), self._remote.entries.get(at), self._local.on_disk(at)
+            is_gone = was and not os.path.lexists(place) and databases.is_companion(place)
+            if is_gone and was and log and log.cap and identity_of(log.cap) == was.remote.identity:
+                with self._remote.doubting(was.remote.identity):
+                    if (await self._grid.file(log.cap).stat()).last_change == was.remote.content.decode():
+                        logs[at] = log
+        return logs
+
+    async def idle_on_grid(self, path: str, entry: Entry, spent: Container[Entry] = ()) -> None:
+        if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry, spent):
             raise ChangedError(databases.IN_USE_ELSEWHERE)
 
-    async def own_database(self, step: Step, entry: Entry) -> None:
+    async def own_database(self, step: Step, entry: Entry, spent: Container[Entry] = ()) -> None:
         """Before a file on the grid is saved, renamed or removed. If it is or becomes a database, this claims it.
 
         Raises `MountsDatabaseError` if mounts have it. One that is in use has no mark only if release 0.5.0 opened it.
@@ -133,7 +146,7 @@ class Checks:
             or starts_database(there or b"")
             or (step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name)))
         ):
-            await self.idle_on_grid(step.path, entry)  # It may be in its first transaction.
+            await self.idle_on_grid(step.path, entry, spent)  # It may be in its first transaction.
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""

@@ -205,7 +205,12 @@ class Steps:
         async with AsyncExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
-            await self._check.own_database(step, entry)
+            logs = await self._check.spent_logs(step.path)
+            await self._check.own_database(step, entry, logs.values())
+            for path, log in logs.items():  # One that DuckDB would refuse stays until the database is saved.
+                if not databases.names_its_checkpoint(await databases.start_on_grid(self._grid, log) or b""):
+                    synced = self._record.synced[path]
+                    await self._remove_remote(Step(Do.REMOVE_REMOTE, path, None, synced.remote, synced))
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):

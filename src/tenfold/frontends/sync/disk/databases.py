@@ -52,6 +52,8 @@ _LOGS = {
 }
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
+_NAMES_CHECKPOINT = slice(6, 8), b"\x66\0"
+"""The field with which a DuckDB log begins to say which database and checkpoint it follows."""
 _SMALLEST_PAGE_BYTES = 512
 _LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 _SHM_LOCK_BYTES = range(120, 129)
@@ -87,6 +89,11 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
 def stays_synced(path: str, synced: Container[str]) -> bool:
     """Earlier releases synced DuckDB's log as any file. It stays in the record, so that its deletion is sent."""
     return path.endswith(DUCKDB_LOGS) and path in synced
+
+
+def names_its_checkpoint(start: bytes) -> bool:
+    """Whether DuckDB refuses to play this log into a later state of its database. Its older releases do not."""
+    return start[_NAMES_CHECKPOINT[0]] == _NAMES_CHECKPOINT[1]
 
 
 def may_be_database(start: bytes | None) -> bool:
@@ -197,14 +204,14 @@ async def start_if_writable(grid: Grid, entry: Entry, size: int) -> bytes | None
     return await start_on_grid(grid, entry) if has_whole_pages(size) and isinstance(entry.cap, WriteCap) else None
 
 
-async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
-    return await _is_leased(grid, entry) or bool(await live_log_on_grid(grid, holder, entry.name))
+async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry, spent: Container[Entry] = ()) -> bool:
+    return await _is_leased(grid, entry) or bool(await live_log_on_grid(grid, holder, entry.name, spent))
 
 
-async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
-    """The name of one that SQLite would play into a database of this name, if there is any."""
+async def live_log_on_grid(grid: Grid, holder: Directory, name: str, spent: Container[Entry] = ()) -> str:
+    """The name of one that would be played into a database of this name, if there is any but those that are `spent`."""
     for (ending, starts), log in zip(_LOGS.items(), await holder.get_each([name + end for end in _LOGS]), strict=True):
-        if (await start_on_grid(grid, log) or b"").startswith(starts):
+        if log not in spent and (await start_on_grid(grid, log) or b"").startswith(starts):
             return name + ending
     return ""
 
