@@ -15,12 +15,14 @@ A final removal missed them once the pointer's first versions had given way. [A 
 
 ## Locks and `stat` on a mount
 
-`flock` through a read cap kept no writer out, so `flock -s f cat f` could print half of a change. It now fails with `ENOLCK`. A shared `fcntl` lock has the same gap and is still given, since SQLite cannot read without one.
+`flock` through a read cap kept no writer out, so `flock -s f cat f` could print half of a change. It now fails with `ENOLCK`. For shared `fcntl` locks, see [that bug](locks-that-exclude-nobody.md).
 
-A directory's `stat` may still be 2 s old. The mount lets the kernel check modes (`default_permissions`), so the kernel asks for the attributes of every directory on every path, by the same request that `stat` sends.
-Asking the grid for each would add a round trip for each directory in the path to every `open`. Listings and lookups of names are never taken from memory.
+A directory's `stat` could be 2 s old. The mount let the kernel check modes (`default_permissions`), so the kernel asked for the attributes of every directory on every path, by the same request that `stat` sends.
 
-**An attempt** (`journal/patches/directory-stat-asks-the-grid.patch`) lets the kernel keep no attributes of a directory, and asks the grid at each request for them. The expected failure,
+**A first attempt** (`journal/patches/directory-stat-asks-the-grid.patch`) lets the kernel keep no attributes of a directory, and asks the grid at each request for them. The expected failure,
 `mount/test_two_devices.py::test_stat_of_a_directory_shows_a_change_that_another_device_has_just_made`, then passes. Reading a file four directories deep moved 56 kB instead of 36 kB, as the mean of 30 reads in one run.
 It was left out because the mount's other tests were not run with it. By the code, the requests for a path come one after another, and an outage would fail every path at once, also to a file that is open.
-Checking modes in the mount, without `default_permissions`, would leave only real calls of `stat` to ask. That was not tried.
+
+**The fix** checks modes in the mount (`mount/modes.py`), so only real calls of `stat` ask for attributes. Each asks the grid for the directory, its row and its path side by side, which is one round trip, as for a file. An `open` costs what it did.
+`mount/test_modes.py` runs 24 commands under each of eight modes and three sets of capabilities, and compares with a local disk. It showed that a capability does not add to the mode's bits: one of the two must allow the whole request.
+The kernel still remembers a directory's name for 250 ms, and passes through its parent unasked. So a `chmod` that takes the right to search away waits that long.

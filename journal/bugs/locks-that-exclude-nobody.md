@@ -12,8 +12,11 @@ We first knew them by the mark of their side. A database that was made on a moun
 
 **Cost.** Two more reads for a shared lock through a read cap, on a file that was ever saved under a lock. A writer that locks again within 20 ms keeps readers waiting, as it does other writers.
 
-**Left.** A reader cannot keep a writer out, nor see a lock on a file that was never saved under one, such as an empty lock file. The first has no fix: it would take a save, and a read cap signs nothing. If it could, any reader could block a file's writers for ever.
-The second would need every lock to save its file.
+**A lock under which nothing had been saved yet** was invisible, since only such a save named the lease. The first exclusive lock of a file now does so, by one save that changes neither content nor time. Later locks cost nothing more.
+Empty files are spared that, because programs make them as lock files by the thousand. A reader's lock on one can only be meant to guard other files, so it is refused, except at SQLite's offsets.
+Refusing every shared lock but a database's would have been simpler. It would stop programs that lock the very file which they read, and those get a right answer: the version from before the next writer.
+
+**Left.** A reader cannot keep a later writer out. That would take a save, and a read cap signs nothing. If it could, any reader could block a file's writers for ever.
 FUSE has no request for a directory's lock, so the kernel grants that by itself.
 
-**Tests.** The last four of `mount/test_lockless_readers.py`.
+**Tests.** The tests of read-only mounts in `mount/test_lockless_readers.py`.

@@ -18,7 +18,7 @@ def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
     stored.truncate(10**9)
     wait_for(lambda: (root / "file").entry().state is State.NAMED)  # Or the mount would finish its creation too.
     with traffic(here.process.pid) as moved:
-        sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", here.path)
+        sh(f"head -c 4096 /dev/zero | dd of='{here.path}/file' bs=4096 seek=504000000B conv=notrunc,fsync", "/")
     assert 4096 * 7 / 3 < moved.sent + moved.received < SEGMENT_BYTES
     assert stored.read(500_000_000, len(data)) == data[:4_000_000] + bytes(4096) + data[4_004_096:]
 

@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import sqlite3
 import subprocess
 import tempfile
 from functools import partial
@@ -232,14 +233,30 @@ def test_duckdb_reads_through_a_read_cap_beside_a_writer(shared_grid, start_moun
             assert reader.execute("FROM t").fetchall() == [(7,)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read cap cannot take the lease")
 def test_a_shared_fcntl_lock_on_a_read_only_mount_waits_for_a_writer(shared_grid, start_mount, here, root):
     (root / "file").create(b"text")
     mount = start_mount(shared_grid.home, root.cap().read_cap())
     with open(here / "file", "r+b") as writer, open(mount / "file", "rb") as reader:
         fcntl.lockf(writer, fcntl.LOCK_EX)
-        with pytest.raises(OSError):
+        with pytest.raises(BlockingIOError):
             fcntl.lockf(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        fcntl.lockf(writer, fcntl.LOCK_UN)
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+
+
+def test_the_first_lock_of_a_file_changes_neither_its_time_nor_its_last_change(here, root):
+    before = (stored := (root / "file").create(b"text")).stat()
+    sh("flock file true", here.path)
+    assert (stored.stat().modified_ns, stored.stat().last_change) == (before.modified_ns, before.last_change)
+
+
+def test_a_read_only_mount_refuses_to_lock_an_empty_file_except_for_sqlite(shared_grid, start_mount, root):
+    (root / "empty").create(b"")
+    mount = start_mount(shared_grid.home, root.cap().read_cap())
+    with open(mount / "empty", "rb") as file, pytest.raises(OSError, match=os.strerror(errno.ENOLCK)):
+        fcntl.lockf(file, fcntl.LOCK_SH)
+    with contextlib.closing(sqlite3.connect(mount / "empty")) as database:
+        assert database.execute("SELECT * FROM sqlite_master").fetchall() == []
 
 
 def test_a_command_under_flock_is_not_run_on_a_read_only_mount(shared_grid, start_mount, root):

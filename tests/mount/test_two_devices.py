@@ -48,15 +48,33 @@ def test_stat_is_current_for_a_program_that_has_just_made_a_lock_file(here, root
         assert (here / "packed").stat().st_size == size
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mount remembers a directory's attributes for a second"
-)
 def test_stat_of_a_directory_shows_a_change_that_another_device_has_just_made(here, root):
     (root / "work").mkdir()
     for number in range(50):
         before = (here / "work").stat().st_mtime_ns
         (root / "work" / str(number)).create(b"")
         assert (here / "work").stat().st_mtime_ns != before
+
+
+@pytest.mark.parametrize("moved", ["shop", "shop/logs"])
+def test_stat_of_a_directory_shows_that_another_device_has_just_moved_it_or_set_its_mode(here, root, moved):
+    for number in range(5):
+        (root / "shop/logs").mkdir(parents=True)
+        assert (here / "shop/logs").is_dir()
+        (root / "shop/logs").set_attributes(mode=0o710)
+        assert (here / "shop/logs").stat().st_mode & 0o777 == 0o710
+        (root / moved).rename(root / str(number))
+        assert not (here / "shop/logs").exists()
+
+
+def test_fstat_of_an_open_directory_works_after_another_device_has_moved_it(here, root):
+    (root / "work").mkdir()
+    descriptor = os.open(here / "work", os.O_DIRECTORY)
+    try:
+        (root / "work").rename(root / "done")
+        assert os.path.samestat(os.fstat(descriptor), (here / "done").stat())
+    finally:
+        os.close(descriptor)
 
 
 @pytest.mark.parametrize("how", ["written", "written while open", "replaced", "in a new directory"])

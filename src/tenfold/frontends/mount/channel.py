@@ -38,6 +38,10 @@ def process_of(thread: int) -> int:
     return int(_status(thread, b"Tgid"))
 
 
+def capabilities_of(thread: int) -> int:
+    return int(_status(thread, b"CapEff"), 16)
+
+
 def _is_dying(thread: int) -> bool:
     """The kernel turns every fatal signal into SIGKILL. A program that lives on must hear how its save ends."""
     return bool(int(_status(thread, b"SigPnd"), 16) >> signal.SIGKILL - 1 & 1)

@@ -20,7 +20,7 @@ def _program() -> str:
 @contextlib.contextmanager
 def mounted(mountpoint: Path, *, read_only: bool) -> Iterator[int]:
     """The descriptor on which the kernel sends its requests."""
-    options = "fsname=tenfold,subtype=tenfold,default_permissions," + ("ro" if read_only else "rw")
+    options = "fsname=tenfold,subtype=tenfold," + ("ro" if read_only else "rw")
     ours, theirs = socket.socketpair()
     with ours, theirs:
         done = subprocess.run(

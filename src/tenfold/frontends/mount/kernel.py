@@ -36,6 +36,7 @@ class Op(enum.IntEnum):
     GETLK = 31
     SETLK = 32
     SETLKW = 33
+    ACCESS = 34
     CREATE = 35
     INTERRUPT = 36
     BATCH_FORGET = 42
@@ -55,6 +56,8 @@ class Feature(enum.IntFlag):
 
 SET_MODE, SET_UID, SET_GID, SET_SIZE, SET_MTIME, SET_HANDLE = 1, 2, 4, 8, 32, 64
 OPEN_DIRECT_IO, OPEN_KEEP_CACHE = 1, 2
+OPEN_TO_RUN = 0x20
+"""Among the flags with which `execve` opens a program."""
 WRITE_FROM_CACHE = 1
 READ_HAS_OWNER = 2
 """Only a read that goes past the cache has."""
