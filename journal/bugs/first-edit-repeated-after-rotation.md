@@ -35,7 +35,10 @@ A move already leaves a row's signatures behind. An edit numbered 1 by path now 
 | The root binds each path and program to a file | Not built. In a header that list must forget, which is worse than former names for a plain rename. As rows it would grow for ever |
 | Sign every row on the path | Chosen. It adds no format, and scripts need not change |
 
-**Left.** A first attempt that came by cap has no path to sign, so its repeat by path is applied again if the file has since left the directory. That is an expected failure; a repeat of the same call is safe.
+**A first attempt that came by cap** has no path to sign. So a move now reads the file's header, and notes its counts in the directory that it leaves, under each name that the file has had there. That costs a file's move one round trip, and the directory 20 bytes for each of the last 24 counts.
+Noting only that the file had counts would need no format, but would refuse every program's first edit under that name, and not just the repeat.
+
+**Left.** If the attempt by cap arrives after the move, the servers see what they would see of two deliberate edits of two files, and both must be applied. If the file leaves with its whole directory, the mover would have to read every file of the tree. A repeat of the same call is safe in both cases.
 A row keeps its last 64 signatures, and a directory the last 256 that have left it.
 
 **Tests.** `tests/simulation/test_counts_and_renames.py`, under "Rotation by several processes".

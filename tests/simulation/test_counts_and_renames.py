@@ -454,7 +454,7 @@ async def in_directories(world):
 async def renew_directories(ledger, *moves):
     for old, new in map(str.split, moves):
         await ledger.editor.run((ledger.folder / old).rename(ledger.folder / new))
-    await ledger.editor.run((ledger.folder / "shop/logs").mkdir(parents=True))
+    await ledger.editor.run((ledger.folder / "shop/logs").mkdir(parents=True, exist_ok=True))
     await ledger.editor.run((ledger.folder / "shop/logs/ledger").create(b""))
 
 
@@ -519,12 +519,26 @@ async def test_a_repeat_is_refused_while_a_first_attempt_is_on_its_way_to_a_move
     assert not await paying
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an edit by cap has no path to sign")
+@pytest.mark.parametrize("detour", ["none", "rename", "unshare"])
 @simulated(converges=False)
-async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_file_has_left_the_directory(world):
+async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_file_has_left_the_directory(world, detour):
+    ledger = await in_directories(world)
+    await ledger.pay("till:1", ledger.till.grid.file((await ledger.open()).cap))
+    renames = ["shop/logs/ledger shop/logs/aside", "shop/logs/aside old"]
+    await renew_directories(ledger, *(renames if detour == "rename" else ["shop/logs/ledger old"]))
+    if detour == "unshare":
+        await ledger.till.run(ledger.path.parent.unshare())
+    with pytest.raises(ConflictError, match="number its edits under another name"):
+        await ledger.pay("till:1")
+    assert not await ledger.pay("shop:1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a cap and a path name different files by then")
+@simulated(converges=False)
+async def test_a_first_edit_by_cap_is_not_applied_again_by_path_if_its_file_had_left_before_it_arrived(world):
     ledger = await Ledger().make(world)
-    await ledger.pay("till:1", ledger.till.grid.file(ledger.cap))
     await move_away(ledger, "old/ledger")
+    await ledger.pay("till:1", ledger.till.grid.file(ledger.cap))
     with pytest.raises(ConflictError):
         await ledger.pay("till:1")
 

@@ -11,6 +11,7 @@ Every file is read back and checked.
 
 import asyncio
 import dataclasses
+import itertools
 import json
 import os
 import random
@@ -146,7 +147,7 @@ async def paced(grid, home, rng, seconds, pause_s=2.0, **_):
     await asyncio.gather(*(subject.write(8192, 4096, time.monotonic()) for subject in subjects))
     await asyncio.sleep(1)
     stop, used_s = time.monotonic() + seconds, time.process_time()
-    saves = sum(await asyncio.gather(*map(save_again_and_again, subjects)), [])
+    saves = [*itertools.chain(*await asyncio.gather(*map(save_again_and_again, subjects)))]
     await hand_back({"saves": waits(saves), "save_us": round(1e6 * (time.process_time() - used_s) / len(saves))})
     for subject in subjects:
         await subject.check(home)
@@ -166,7 +167,7 @@ async def second(grid, home, rng, seconds, **_):
 
     async def both(rate, save):
         loops = (open_loop(rng, rate, seconds, lambda due, one=one: save(one, due)) for one in subjects)
-        return waits(sum(await asyncio.gather(*loops), []))
+        return waits(itertools.chain(*await asyncio.gather(*loops)))
 
     subjects = [await Subject().make(grid, 1 << 20) for _ in range(10)]
     await hand_back()

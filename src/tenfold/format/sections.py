@@ -46,6 +46,7 @@ class Tag(IntEnum):
     LEASE = 150
     SIDE = 151
     DEPARTED = 152
+    DEPARTED_COUNTS = 153
     OWN_CAPS = 155
     LAST = 156
     DAY = 160

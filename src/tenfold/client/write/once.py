@@ -89,8 +89,7 @@ class Record:
 
     def take(self, name: str) -> tuple[bytes, int, int]:
         """The name's key, last number and place. Its count leaves the record, to be put among its own."""
-        text = name.encode(errors="surrogatepass")
-        keys = [tagged_hash("once-name", salt + text)[:8] for salt in (self.salt, *self.older)]
+        keys = [key_of(name, salt) for salt in (self.salt, *self.older)]
         found = [counts.pop(key) for key in keys for counts in (self.own, *self.older.values()) if key in counts]
         return keys[0], *(found[0] if found else (0, -1))
 
@@ -101,6 +100,10 @@ class Record:
     def _hidden(self, older_salt: bytes) -> bytes:
         """Its own inverse."""
         return xor(older_salt, tagged_hash("once-older", self.salt)[:SALT_BYTES])
+
+
+def key_of(name: str, salt: bytes) -> bytes:
+    return tagged_hash("once-name", salt + name.encode(errors="surrogatepass"))[:8]
 
 
 def masked(salt: bytes, read_key: bytes) -> bytes:

@@ -105,7 +105,7 @@ async def move(
         now = tickets.next_attempt(now)
         marked = now.but(copied_serial=now.serial, private_serial=now.private_serial + 1, fingerprint=fingerprint)
         await change.mark(source, rows, marked, Move(ticket, Role.LEAVING))
-        origin.departing(rows, now)
+        await origin.departing(rows, now)
 
     session, top = source.session, await original()
     if not top.counted:

@@ -237,7 +237,7 @@ async def move(
             await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
-        return origin.departing(rows, entry), ticket
+        return await origin.departing(rows, entry), ticket
 
     async def arrive(change: Change, entry: Entry, ticket: Ticket, rows: Rows) -> Plan | None:
         nonlocal moved

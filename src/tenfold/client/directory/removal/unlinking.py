@@ -65,7 +65,7 @@ async def remove(
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
         if entry.register:  # A link and a removal are a move.
-            departing(rows, entry)
+            await departing(rows, entry)
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
             await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)

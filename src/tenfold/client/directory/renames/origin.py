@@ -5,31 +5,35 @@ it from a new file's first edit. So what is renamed remembers its names, and the
 its path has counted its program. Such files are fenced too, in case the first attempt is still on its way.
 
 What has gone to another directory is out of sight. So the edit first signs every row on its path, and a move copies a
-row's signatures into the header of the directory that it leaves. An edit that finds its own there is refused.
+row's signatures into the header of the directory that it leaves. An edit that finds its own there is refused. An edit
+that came by cap has signed nothing, so a move also notes there which programs the file itself has counted.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import pairwise
 
 from tenfold.client.directory.background.holder import Holder
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.client.directory.renames.pointers import fence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.once import MAX_NAMES, SALT_BYTES, Record, masked
-from tenfold.errors import ConflictError, DeletedError, NotFoundError
+from tenfold.client.write.once import MAX_NAMES, SALT_BYTES, Record, key_of, masked
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 _MAX_FORMER_NAMES = 16
 _MAX_DEPARTED = 256
 _HASH_BYTES = 4
+_MAX_DEPARTED_COUNTS = 24
+_COUNT_BYTES = _HASH_BYTES + SALT_BYTES
 
 
 def noting_name(entry: Entry) -> Entry:
@@ -39,17 +43,53 @@ def noting_name(entry: Entry) -> Entry:
     return entry.but(former_names=tuple(dict.fromkeys((_hashed(entry.name), *entry.former_names)))[:_MAX_FORMER_NAMES])
 
 
-def departing(rows: Rows, entry: Entry) -> Entry:
+async def departing(rows: Rows, entry: Entry) -> Entry:
     """Leaves the entry's signatures behind, and returns it without. One that leaves a trash keeps them."""
     if entry.first_edits:
         salt, earlier = _departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key)
         edits = [*dict.fromkeys([*(_salted(salt, edit) for edit in entry.first_edits), *earlier])][:_MAX_DEPARTED]
         rows.draft.sections[Tag.DEPARTED] = masked(salt, rows.draft.spool.key) + b"".join(edits)
-    return entry if TRASH_LABEL.match(entry.name) else entry.but(former_names=(), first_edits=())
+    if TRASH_LABEL.match(entry.name):
+        return entry
+    if counts := await _counts_of(rows, entry):
+        key = rows.draft.spool.key
+        counts |= dict(_departed_counts(rows.draft.sections.get(Tag.DEPARTED_COUNTS, b""), key))
+        rows.draft.sections[Tag.DEPARTED_COUNTS] = _counts_section([*counts.items()][:_MAX_DEPARTED_COUNTS], key)
+    return entry.but(former_names=(), first_edits=())
 
 
-def copy_departed(section: bytes, directory: Cap, copy: Draft) -> None:
-    salt = masked(section[:SALT_BYTES], directory.read_cap().read_key)
+async def _counts_of(rows: Rows, entry: Entry) -> dict[bytes, bytes]:
+    """For each of its names and each program that it has counted: a hash of the two, and the count's salt."""
+    if entry.kind is Kind.FILE and entry.cap and entry.counted:
+        with suppress(TenfoldError):  # A file that cannot be read can still be moved.
+            header = (await (file := rows.session.file(entry.cap)).stat()).header
+            record = Record.parse(
+                header and Header.parse(header).section(Tag.ONCE), file.content_cap.read_cap().read_key
+            )
+            return {
+                _salted(name, key): salt
+                for name in noting_name(entry).former_names
+                for salt, keys in ((record.salt, record.own), *record.older.items())
+                for key in keys
+            }
+    return {}
+
+
+def _departed_counts(section: bytes, read_key: bytes) -> Iterator[tuple[bytes, bytes]]:
+    for at in range(0, len(section), _COUNT_BYTES):
+        count = section[at : at + _HASH_BYTES]
+        yield count, masked(section[at + _HASH_BYTES : at + _COUNT_BYTES], read_key + count)
+
+
+def _counts_section(counts: list[tuple[bytes, bytes]], read_key: bytes) -> bytes:
+    return b"".join(count + masked(salt, read_key + count) for count, salt in counts)
+
+
+def copy_departed(header: Header, directory: Cap, copy: Draft) -> None:
+    section, key = header.section(Tag.DEPARTED), directory.read_cap().read_key
+    counts = [*_departed_counts(header.section(Tag.DEPARTED_COUNTS), key)]
+    copy.sections[Tag.DEPARTED_COUNTS] = _counts_section(counts, copy.spool.key) if counts else b""
+    salt = masked(section[:SALT_BYTES], key)
     copy.sections[Tag.DEPARTED] = section and masked(salt, copy.spool.key) + section[SALT_BYTES:]
 
 
@@ -124,7 +164,7 @@ class OpenedName:
         if not (row := await rows.get(name)) or caps.isdisjoint(row.caps):
             raise _moved(self.trail[depth].name)
         if (edit := self._signature(depth, program)) not in row.first_edits and self.may_be_reused:
-            self._rule_out_departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key, depth, program)
+            self._rule_out_departed(lambda tag: rows.draft.sections.get(tag, b""), rows.draft.spool.key, depth, program)
         ctime_ns = max(row.ctime_ns + 1, rows.session.peers.host.wall_us() * 1000)
         edits = tuple(dict.fromkeys((edit, *row.first_edits)))[:MAX_NAMES]
         await rows.set(row.name, row.but(ctime_ns=ctime_ns, first_edits=edits))
@@ -132,9 +172,11 @@ class OpenedName:
     def _signature(self, depth: int, program: str) -> bytes:
         return _hashed("/".join([*(entry.name for entry in self.trail[depth:]), program]))
 
-    def _rule_out_departed(self, section: bytes, read_key: bytes, depth: int, program: str) -> None:
-        salt, departed = _departed(section, read_key)
-        if _salted(salt, self._signature(depth, program)) in departed:
+    def _rule_out_departed(self, section: Callable[[int], bytes], read_key: bytes, depth: int, program: str) -> None:
+        salt, departed = _departed(section(Tag.DEPARTED), read_key)
+        counts = _departed_counts(section(Tag.DEPARTED_COUNTS), read_key) if depth == len(self.trail) - 1 else ()
+        was_counted = any(_salted(_hashed(self.entry.name), key_of(program, its)) == count for count, its in counts)
+        if was_counted or _salted(salt, self._signature(depth, program)) in departed:
             path = "/".join(entry.name for entry in self.trail[depth:])
             raise ConflictError(
                 f"{program}:1 was sent to a {path!r} that has since been moved to another directory; if"
@@ -175,6 +217,6 @@ class OpenedName:
                 with suppress(NotFoundError if directory.state is State.NEW else DeletedError):
                     rows += (await (table := Table(session, directory.cap)).listing()).entries
                     if program:
-                        section = (await table.file.own_header()).section(Tag.DEPARTED)
+                        section = (await table.file.own_header()).section
                         self._rule_out_departed(section, directory.cap.read_cap().read_key, depth, program)
         return rows

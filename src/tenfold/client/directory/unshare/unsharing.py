@@ -469,7 +469,7 @@ class _Copy:
             await tree.set(fold(row.name), row.pack(self._cap))
         await tree.flush(draft)
         draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
-        copy_departed(version.header.section(Tag.DEPARTED), old, draft)
+        copy_departed(version.header, old, draft)
         draft.sections[Tag.SEAL] = self._seal.section_for(self._cap) if self._seal else b""
         if Label.split(self._entry.name):  # A directory that `rmdir` put in the trash goes on refusing names.
             draft.sections[Tag.EMPTIED] = version.header.section(Tag.EMPTIED)
