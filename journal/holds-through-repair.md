@@ -50,28 +50,44 @@ The 29 simulated cases of `tests/versions/test_passing_holds_on.py` that were al
   has no sure date yet, and by that date of 0 every successor seemed to lack a midnight. No simulated case had let a
   refilled server leave.
 
+## A chunk whose third share lies in another version
+
+Holders that have missed several edits keep a held version's chunks under older names. A holder moves them over when it
+adopts the version, but a former holder did not. The model had assumed that repair runs before a slot moves, and hid this.
+
+Of the seven honest holders, one has both of a file's edits, three have only the first, and three only the second. The
+file is deleted after midnight, and two of those with only the first edit leave. Fewer than four list their copy, so
+they freed it, and the first edit's chunk had two honest shares left. Nothing was lost if only one left, if nobody lied,
+or if the version was still current.
+
+| Option | Outcome |
+|---|---|
+| The former holder keeps its copies until its successor has each later held version | Needed, but not enough. Nobody fetches the chunks that it keeps, so the version stays unreadable. The model shows it at once |
+| The former holder moves its chunks into the later version, and hands that over | Not built. It writes to a disk that is being emptied, and a shelf has room for one share of a file |
+| The successor borrows from its predecessor, which has the same share | Not built. Two servers that have swapped slots each wait for the other's shelf |
+| Any holder takes a held version's chunks from any held copy on any server, and the former holder waits | Chosen. A leaf covers all ten shares, so a record proves itself under any version. No message is new |
+
+The model now moves slots at any time, and has a second kind of schedule in which no repair has run. Random weather
+alone did not find the loss in 300 schedules, since it needs two edits that different holders miss. The new kind does.
+In the simulator the version now outlasts the leaving of two honest holders, and of all seven.
+
+The new schedules also faulted the model itself. It let a former holder drop a version that nobody can rebuild, even
+while nine servers were silent, and that copy had the third share of a later version's chunk. Servers never did so.
+So the obvious cure for the stall below, to stop waiting for what cannot be rebuilt, can lose data.
+
 ## What is left
 
-- **A chunk whose third share lies in another version.** Holders that have missed several edits keep a held version's
-  chunks under older names. A holder moves them over when it adopts the version, but a former holder does not. The model
-  lost a version when all seven honest slots moved before any repair had run, with three liars.
-
-  The simulator needs less. Of the seven honest holders, one has both of a file's edits, three have only the first, and
-  three only the second. The file is deleted after midnight, and two of those with only the first edit leave. Fewer than
-  four list their copy, so they free it, and the first edit's chunk has two honest shares left. The member's own deletion
-  does as well as a thief's. Nothing is lost if only one leaves, if nobody lies, or if the version is still current.
-
-  No fix has been tried. A former holder would have to move its chunks into each held version that four list, even one
-  that it never had, and then hand that over. More simply, it could keep all its copies of a file until its successor
-  has each such version whole. That would make a thief's unrebuildable version hold up more leavers.
 - **Repair can pass the ceiling.** The thief can fill each holder with other versions, and the liars vouch for all. Each
   needs an honest holder that took it under its ceiling, so the bound is seven ceilings. The most in the model's random
   schedules was 1.8 quotas. In the simulator, sending each of nine rewrites to four holders reached 1.9, with no liar.
 - **A thief can keep a server from leaving** for eight days, with a version that its successor cannot get. A refilled
   server shows as `lacks history` for as long. One whose hashes nobody has cost it about 3,800 requests at each try.
-  A miscoded version holds up only the leaver, and a refilled server comes up without it.
+  A miscoded version no longer does, if its records can be served: the successor copies the leaver's own share.
+  A leaver with no chunk of a version still cannot just go. An honest truncation leaves such copies too, and it may be
+  one of the four that vouch for it. The successor would have to list the version without its chunks, and prove that
+  it lacks no more than the leaver does.
 
-`tests/versions/test_open_holds.py` has an expected failure for each of the three.
+`tests/versions/test_open_holds.py` has expected failures for both.
 
 ## Cost
 

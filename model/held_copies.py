@@ -160,9 +160,17 @@ class Group:
 
     def lost_chunks(self, header, silent=()):
         """Those of which fewer than three different shares are in reach, under any version."""
-        having = [(server.slot, server.chunks([header.index])) for server in self.servers if server not in silent]
+        having = [(one.slot, self.served(one, header)) for one in self.servers if one not in silent]
         shares = [{slot for slot, chunks in having if chunk in chunks} for chunk in self.world.contents[header.id]]
         return ChunkSet.of((at, 1) for at, slots in enumerate(shares) if len(slots) < NEEDED_SHARES)
+
+    def served(self, server, header):
+        chunks = server.chunks([header.index])
+        if self.without == "pooled" and server in self.givers:
+            own = server.versions(header.index).get(header)
+            content = enumerate(self.world.contents[header.id])
+            return {chunk for at, chunk in content if own and not own.missing.touches(at, 1)}
+        return chunks
 
     # ---- Repair ----
 
@@ -289,27 +297,43 @@ class Group:
         heir.is_full = is_full
         heir.sync()
 
-    def hand_over(self, giver, silent):
-        """Rule 3 of `vouching.py`. The giver frees each file of which it owes nothing, and then leaves for good."""
+    def hand_over(self, giver, silent, silent_for_heir):
+        """Rules 3 and 4 of `vouching.py`. The giver frees each file of which it owes nothing, and then leaves for good.
+
+        A server waits with a version that nobody can rebuild until its hold ends. Here it goes once all have answered.
+        """
         heir = self.holders[giver.slot]
-        self.mend(heir, [one for one in silent if one is not heir], giver.files())
+        self.mend(heir, [one for one in silent_for_heir if one is not heir], giver.files())
         if self.without != "synced":
             heir.sync()
         for file in sorted(giver.files()):
-            lists, theirs = self.lists(giver, file, silent, NO_NIGHTS), heir.versions(file)
+            lists = self.lists(giver, file, silent, NO_NIGHTS)
+            whole = {header: hold.nights for header, hold in heir.versions(file).items() if not hold.missing}
             is_owing = self.lacks_todays(heir, giver, file)
             for header, own in giver.versions(file).items():
                 owed = vouching.owed(own.nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
-                taken = theirs[header].nights if header in theirs and not theirs[header].missing else NO_NIGHTS
+                taken = whole.get(header, NO_NIGHTS)
                 is_excused = {"passed-day": heir.state(file).copy(header.id, heir.slot), "room": heir.is_full}
                 if vouching.falls_short(taken, owed, giver.now_s) and not is_excused.get(self.without):
-                    is_owing |= not (header.deleted or self.lost_chunks(header))
+                    is_owing |= not (header.deleted or (self.lost_chunks(header) and not silent))
+                if vouching.falls_short(taken, own.nights, giver.now_s) and self.without != "older-copies":
+                    is_owing |= self.may_lend(giver, header, lists, len(silent), whole)
             if not is_owing:
                 giver.states.pop(file, None)
                 giver.shelf.pop(file, None)
         giver.sync()
         if not giver.files():
             self.givers.remove(giver)
+
+    def may_lend(self, giver, older, lists, silent, whole):
+        """Rule 4. `whole` has the midnights of the versions that the heir has all of."""
+        own = {header: [hold.nights] for header, hold in giver.versions(older.index).items()}
+        for header, listed in lists.items():
+            nights = vouching.vouched([*own.get(header, ()), *listed], silent)
+            is_lacking = vouching.falls_short(whole.get(header, NO_NIGHTS), nights, giver.now_s)
+            if header.version > older.version and is_lacking and header.chunks and not self.lost_chunks(header):
+                return True
+        return False
 
     def lacks_todays(self, heir, giver, file):
         """The rule for current versions: the heir has each on disk, or a later one that is saved."""

@@ -19,7 +19,7 @@ can be left out, and the model then fails.
 A later save of the member's from before that midnight may stand in for the version, although it was never confirmed.
 
 It leaves out the shelf's format, rot, and uploads that take over an hour. It assumes that repair has run before a disk
-is lost or the first slot moves. Until then, a chunk's third share may lie in an older copy that nobody has to pass on.
+is lost, since that would otherwise be a fourth fault beside the three liars.
 """
 
 import random
@@ -60,6 +60,8 @@ RULES = {
     "synced": "and until that is on disk",
     "room": "and while its successor has no room",
     "silence": "and while silent servers may list a version",
+    "older-copies": "it keeps an older copy until its successor has the later versions that are held",
+    "pooled": "a held version's chunks are fetched under whichever version a former holder has them",
 }
 
 
@@ -183,8 +185,6 @@ class World:
             group.lose_disk(slot)
 
     def move_slots(self, group):
-        if not (group.givers or group.is_quiet()):
-            return
         is_full = self.random.random() < 0.3
         for slot in self.random.sample(range(WRITE_QUORUM), self.random.choice((1, WRITE_QUORUM))):
             group.move(slot, is_full)
@@ -192,7 +192,7 @@ class World:
 
     def hand_over(self, group):
         for giver in group.givers.copy():
-            group.hand_over(giver, group.some_silent(giver))
+            group.hand_over(giver, group.some_silent(giver), group.some_silent(giver))
             if self.random.random() < 0.7:
                 group.holders[giver.slot].crash()
 
@@ -261,16 +261,37 @@ class World:
             for _ in range(3):
                 group.is_quiet()
                 for giver in group.givers.copy():
-                    group.hand_over(giver, ())
+                    group.hand_over(giver, (), ())
             if group.givers:
                 raise Failure("stuck")
 
 
-def schedule(seed, without=""):
-    """Returns how many of the member's saves were confirmed."""
+def with_a_tree(seed, without):
     world = World(seed, without)
     for file, names in ("a", ()), ("b", ()), ("home", ("a", "b")), ("aliases", ("home",)):
         world.save(file, names=names)
+    return world
+
+
+def unrepaired_schedule(seed, without):
+    """Edits reach different holders, the file is deleted the next day, and slots move before any repair has run."""
+    world = with_a_tree(seed, without)
+    for _ in range(world.random.randint(2, 4)):
+        world.save("a", "edit")
+    world.now_s += DAY_S
+    world.hostile.add(deletion := world.sign("a", FIRST_DAY + 1, None))
+    world.announce("a", deletion, (group := world.group(deletion)).holders)
+    for slot in world.random.sample(range(WRITE_QUORUM), world.random.randint(1, WRITE_QUORUM)):
+        group.move(slot, is_full=False)
+    world.hand_over(group)
+    world.check(FIRST_DAY + 1)
+    world.drain()
+    world.check(FIRST_DAY + 1)
+
+
+def schedule(seed, without=""):
+    """Returns how many of the member's saves were confirmed."""
+    world = with_a_tree(seed, without)
     theft_s = (FIRST_DAY + 2) * DAY_S + world.random.choice((world.random.randint(-6000, 6000), 50_000))
     night = (theft_s - SLACK_S - SKEW_S) // DAY_S
     assert theft_s - night * DAY_S <= 26 * 3600
@@ -290,6 +311,8 @@ def wander(seeds, without=""):
     saves = 0
     for done, seed in enumerate(seeds, 1):
         try:
+            for variant in range(20):
+                unrepaired_schedule(20 * seed + variant, without)
             saves += schedule(seed, without)
         except Failure as failure:
             return Result(done, saves, str(failure), (seed,))

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -25,10 +26,7 @@ SLACK = 1.1
 """Each refusal is settled by a save of a header, and the shelf adds a little."""
 
 
-@pytest.mark.parametrize(
-    "leaving",
-    [1, pytest.param(2, marks=known("a former holder frees an older copy whose chunks a held version needs"))],
-)
+@pytest.mark.parametrize("leaving", [1, 2, 7])
 @on_device(group_bits=0, converges=False)
 async def test_a_held_version_whose_chunks_lie_in_older_copies_outlasts_a_hand_over(world, grid, leaving):
     """One honest holder has both edits. Three have only the first, and three only the second."""
@@ -63,10 +61,16 @@ async def holder_of_a_spoilt_hold(world, grid, spoil):
     return world.holders(file)[0]
 
 
-@known("a leaver waits until its successor has each held version, even one that nobody can rebuild")
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        pytest.param(partial(Thief.miscode, sections={}), id="miscoded"),
+        pytest.param(Thief.build_on_what_nobody_has, marks=known("a leaver waits until its successor has every chunk")),
+    ],
+)
 @on_device(servers=11, group_bits=0, converges=False)
-async def test_a_leaver_does_not_wait_for_a_held_version_that_nobody_can_rebuild(world, grid):
-    await leave(leaver := await holder_of_a_spoilt_hold(world, grid, Thief.miscode))
+async def test_a_leaver_does_not_wait_for_a_held_version_that_nobody_can_rebuild(world, grid, spoil):
+    await leave(leaver := await holder_of_a_spoilt_hold(world, grid, spoil))
     await asyncio.sleep(300)
     assert await has_left(leaver)
 

@@ -122,10 +122,10 @@ class Thief:
         await self._ask_all(cap.index, lambda at: Write(0, header.raw, base.id, at, [], [], base.root, False, base.raw))
         await self._announce(cap, header)
 
-    async def miscode(self, cap, saved):
+    async def miscode(self, cap, saved, **fields):
         """No holder's share can be rebuilt from the others."""
         leaf, records = two_faced(cap.read_cap().read_key, 0)
-        header, _ = self._sign(cap, CHUNK_BYTES, root=leaf)
+        header, _ = self._sign(cap, CHUNK_BYTES, root=leaf, **fields)
         await self._ask_all(cap.index, lambda at: Write(0, header.raw, None, at, [(0, records[at])], [], b""))
         await self._announce(cap, header)
 

@@ -8,6 +8,8 @@ Each server lists the midnights at which it had a version. A copy that has not b
    the holder would free it, so it does not count as caught up. It asks again while silent holders could make it older.
 3. A former holder frees a version only once the slot's holder has it on disk for all the midnights that four may list.
    Silent servers may list any. No allowance and no full disk ends that wait, but the end of the hold does.
+4. A holder that missed an edit has some of the new version's chunks only in an older copy, which fewer than four may
+   list. So a former holder also keeps a copy until the slot's holder has each later version that four may list.
 """
 
 from collections.abc import Collection

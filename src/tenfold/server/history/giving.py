@@ -9,7 +9,8 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Header
+from tenfold.format.statements import MAX_SEQUENCE, Header, Version
+from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import handing, keeping, recovery, vouching
@@ -84,13 +85,13 @@ class Giver:
     async def hand_over_days(self, index: bytes, share: int, view: View) -> Holdup | None:
         """For the copies in a file's state. The slot's holder would free one that it takes to have come today."""
         copies = (c for c in (await self._store.peek(index)).copies if c.share == share and not c.header.deleted)
-        own = {copy.header.id: vouching.since(copy.day) for copy in copies}
+        own = {copy.header.version: vouching.since(copy.day) for copy in copies}
         if not (own := {one: nights for one, nights in own.items() if self._falls_short(NO_NIGHTS, nights)}):
             return None
-        verdicts, taken = await self._ask(view.servers[share], index, share, list(own)[:MAX_LISTED])
+        verdicts, taken = await self._ask(view.servers[share], index, share, [one.id for one in own][:MAX_LISTED])
         if isinstance(verdicts, Holdup):
             return verdicts
-        owed = await self._owed_holds(index, view, own, taken)
+        owed = await self._owed_holds(index, share, view, own, taken)
         return _HOLDUPS.get(verdicts.get(owed[0], Custody.LACKING), Holdup.CURRENT) if owed else None
 
     async def _hand_over(self, index: bytes, share: int, view: View, is_covered: IsCovered) -> Holdup | None:
@@ -105,7 +106,8 @@ class Giver:
             if saved := await self._saved_and_kept(index, fates, verdicts):
                 fates[saved.id] = Fate.FREED if await is_covered(saved) else Fate.OWED
             shelved = {one: nights for one, nights in taken.items() if verdicts[one] is Custody.WHOLE}
-            held = {one: held[one] for one in await self._owed_holds(index, view, held, shelved)}
+            versions = {Version(own[one].sequence, one): nights for one, nights in held.items()}
+            held = {one: held[one] for one in await self._owed_holds(index, share, view, versions, shelved)}
         fates |= {one: Fate.FREED for one, kept in own.items() if not kept.days} | dict.fromkeys(held, Fate.OWED)
         if any(fates.get(version) is not Fate.FREED for version in own.keys() - held):
             erased_below = await self._erased_below(index, [holder] if verdicts is Holdup.COPYING else view.servers)
@@ -128,19 +130,47 @@ class Giver:
         return has_holds and any(vouching.falls_short(taken, wanted, now_s) for now_s in dates_s)
 
     async def _owed_holds(
-        self, index: bytes, view: View, own: Mapping[bytes, Nights], taken: Mapping[bytes, Nights]
+        self, index: bytes, share: int, view: View, own: Mapping[Version, Nights], taken: Mapping[bytes, Nights]
     ) -> list[bytes]:
-        """Rule 3 of `vouching.py`. Servers that have swapped slots go by rule 4 of `handing.py`, as for history."""
-        if not (short := [one for one in own if self._falls_short(taken.get(one, NO_NIGHTS), own[one])]):
+        """Rules 3 and 4 of `vouching.py`. Servers that have swapped slots go by `handing.py`, as for history."""
+        if not (short := [one for one in own if self._falls_short(taken.get(one.id, NO_NIGHTS), own[one])]):
             return []
         (lists, silent), found = await self._survey(index), []
         for version in short:
-            owed, listers = vouching.owed(own[version], lists.listed(version), silent), lists.sources(version).by_server
-            whole = {key: o.share for key, o in listers.items() if o.is_whole and not self._falls_short(o.nights, owed)}
-            is_firm = handing.firm_shares(self._peers.key, view.servers, whole) >= WRITE_QUORUM
-            if self._falls_short(taken.get(version, NO_NIGHTS), owed) and not (is_firm and self._has_other_slot(index)):
+            owed = vouching.owed(own[version], lists.listed(version.id), silent)
+            is_excused = self._has_other_slot(index) and self._is_firm(lists, view, version.id, owed)
+            if self._falls_short(taken.get(version.id, NO_NIGHTS), owed) and not is_excused:
                 found.append(version)
-        return found
+        if others := [version for version in short if version not in found]:
+            newest = await self._newest_lacking(lists, silent, share, view, min(others))
+            found += (version for version in others if version < newest)
+        return [version.id for version in found]
+
+    def _is_firm(self, lists: VouchedLists, view: View, version: bytes, nights: Nights) -> bool:
+        listers = lists.sources(version).by_server
+        whole = {key: o.share for key, o in listers.items() if o.is_whole and not self._falls_short(o.nights, nights)}
+        return handing.firm_shares(self._peers.key, view.servers, whole) >= WRITE_QUORUM
+
+    async def _newest_lacking(
+        self, lists: VouchedLists, silent: int, share: int, view: View, above: Version
+    ) -> Version:
+        """Rule 4: of the held versions that the slot's holder has yet to get, and that seven others have not got."""
+        index, wanted = lists.index, dict[bytes, Nights]()
+        here = {one: kept.nights for one, kept in (await self._versions(index, share)).items()}
+        here |= {copy.header.id: vouching.since(copy.day) for copy in (await self._store.peek(index)).copies}
+        for version, offer in lists.holds.items():
+            nights = vouching.vouched([here.get(version, NO_NIGHTS), *lists.listed(version)], silent)
+            is_later = any(Version(listed.sequence, version) > above for listed in offer.by_server.values())
+            if is_later and self._falls_short(NO_NIGHTS, nights) and not self._is_firm(lists, view, version, nights):
+                wanted[version] = nights
+        try:
+            headers = [header for header in await lists.headers(list(map(lists.sources, wanted))) if header.chunks]
+        except FetchError:
+            return Version(MAX_SEQUENCE + 1, b"")
+        if headers:
+            _, taken = await self._ask(view.servers[share], index, share, [one.id for one in headers][:MAX_LISTED])
+            headers = [one for one in headers if self._falls_short(taken.get(one.id, NO_NIGHTS), wanted[one.id])]
+        return max((header.version for header in headers), default=above)
 
     async def _saved_and_kept(
         self, index: bytes, fates: Mapping[bytes, Fate], verdicts: Mapping[bytes, Custody]

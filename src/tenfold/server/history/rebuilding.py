@@ -12,10 +12,10 @@ batches, newest first, so an interruption costs only one batch.
 
 import asyncio
 import enum
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 from tenfold.base.waiting import together
@@ -36,7 +36,7 @@ from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.keeper import Keeper
-from tenfold.server.history.lending import borrowed
+from tenfold.server.history.lending import borrowed, lenders_elsewhere
 from tenfold.server.history.lists import Entry, KeptList, UnreadError, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import Source, Tip, Undo, difference, stacked
@@ -83,8 +83,21 @@ class Shortfall:
     """The versions that its last try chose to do without."""
 
 
+class _Origin(NamedTuple):
+    """Where a version can be had."""
+
+    named: Source
+    """From the servers that list it."""
+    pooled: Callable[[list[Source]], Awaitable[Source]]
+    """From the given copies here. A held version also comes from any copies that other servers hold."""
+
+    @property
+    def header(self) -> Header:
+        return self.named.side.header
+
+
 class _Adoptee(NamedTuple):
-    source: Source
+    source: _Origin
     kept: Kept
     size: int
 
@@ -278,11 +291,11 @@ class Rebuilder:
                 if not (shortfall.is_stalled and headers):
                     return Result.EARLY
                 current = None
-            result, adoptees, rotten = Result.DONE, list[_Adoptee](), list[tuple[Entry, Source]]()
+            result, adoptees, rotten = Result.DONE, list[_Adoptee](), list[tuple[Entry, _Origin]]()
             for header in headers:
                 offer = lists.sources(header.id)
                 if lists.to_adopt(header.id).last and not header.deleted:
-                    source, copy = self._source(header, offer, share, shortfall), state.copy(header.id, share)
+                    source, copy = self._origin(header, lists, share, shortfall), state.copy(header.id, share)
                     if entry := kept.find(header.id):
                         rotten.append((entry, source))
                     elif copy and not copy.missing:
@@ -300,9 +313,9 @@ class Rebuilder:
                     if header.sequence <= shortfall.until and not is_held:
                         result = Result.EARLY
                 elif entry := kept.find(header.id):
-                    rotten.append((entry, self._source(header, offer, share, shortfall)))
+                    rotten.append((entry, self._origin(header, lists, share, shortfall)))
                 elif header.sequence >= keeping.erased_below(state):
-                    source = self._source(header, offer, share, shortfall)
+                    source = self._origin(header, lists, share, shortfall)
                     adoptees += self._admitted(kept, source, lists, adoptees, shortfall)
             with self._holds.holding(current):
                 kept.stored.anchor = current.header.id if current else kept.stored.anchor
@@ -316,10 +329,10 @@ class Rebuilder:
         return Result.FAILED if failed else result
 
     def _admitted(
-        self, kept: KeptList, source: Source, lists: VouchedLists, others: list[_Adoptee], shortfall: Shortfall
+        self, kept: KeptList, source: _Origin, lists: VouchedLists, others: list[_Adoptee], shortfall: Shortfall
     ) -> list[_Adoptee]:
         """The version, if it is to be adopted besides those others."""
-        header, now_s = source.side.header, kept.now_s
+        header, now_s = source.header, kept.now_s
         present: list[Entry | _Adoptee] = [*kept.entries, *others]
         version, offer = _offered(header, lists), lists.offers[header.id]
         versions = sorted([version, *(one.kept for one in present)], key=_sequence)
@@ -356,7 +369,7 @@ class Rebuilder:
                     if entry := kept.find(base_id):
                         base = (await kept.view(entry)).side
                     elif base_id in coming:
-                        base = coming[base_id].source.side
+                        base = coming[base_id].source.named.side
                     undo = await self._fetch(kept, one.source, base, first_chunks(MAX_CHUNKS))
             except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
                 return error
@@ -376,11 +389,11 @@ class Rebuilder:
                     failed += bool(one.kept.nights.last)
                     shortfall.declined[one.kept.id] = Custody.NO_ROOM
             else:
-                await kept.add(one.source.side.header, one.kept.ending, *outcome)
+                await kept.add(one.source.header, one.kept.ending, *outcome)
                 failed += bool(outcome[1].lost())
         return failed
 
-    async def _fill(self, kept: KeptList, entry: Entry, source: Source, shortfall: Shortfall) -> bool:
+    async def _fill(self, kept: KeptList, entry: Entry, source: _Origin, shortfall: Shortfall) -> bool:
         """False if it is worth another try."""
         try:
             async with self._turns:
@@ -401,7 +414,8 @@ class Rebuilder:
         shortfall.versions -= 1
         return True
 
-    def _source(self, header: Header, offer: Offer, share: int, shortfall: Shortfall) -> Source:
+    def _origin(self, header: Header, lists: VouchedLists, share: int, shortfall: Shortfall) -> _Origin:
+        offer = lists.sources(header.id)
         fetcher, asking = KeptFetcher(self._peers, header, offer), asyncio.Lock()
         fetcher.thrifty = True
         host, inward = self._peers.host, self._budget.inward
@@ -421,29 +435,43 @@ class Rebuilder:
                     await self._budget.turn(chore(), 1, rank())
                 return await fetcher.hashes(nodes)
 
-        async def records(first: int, count: int) -> bytes:
+        async def in_turn(fetch: Callable[[int, int], Awaitable[bytes]], first: int, count: int) -> bytes:
             size = NEEDED_SHARES * count * RECORD_BYTES
             try:
                 async with inward.transfer(size, rank(), began_at(), _TURN_S, chore()):
                     if inward.take_timing():
                         time_soon(self._peers, inward, host.random.choice(fetcher.listed)[0])
-                    shares = await fetcher.records(first, count)
+                    return await fetch(first, count)
             except TimeoutError:
                 raise FetchError("other repairs have gone first for too long") from None
-            return chunks.records(chunks.encode(decoded(shares, closed=bool(header.history))), share)
 
-        return Source(Side(header, hashes), records, _BLOBS_AT_ONCE)
+        async def records(first: int, count: int) -> bytes:
+            sealed = decoded(await fetcher.records(first, count), closed=bool(header.history))
+            return chunks.records(chunks.encode(sealed), share)
 
-    async def _fetch(self, kept: KeptList, source: Source, base: Side | None, wanted: ChunkSet) -> Undo:
-        """If too few holders have some chunk, the undo has only what this server could add from its own disk."""
+        async def pooled(own: list[Source]) -> Source:
+            if not lists.to_adopt(header.id).last:
+                return borrowed(named.side, share, {share: own})
+            await lists.ask_all(self._membership.former(header.index))
+            others = await lenders_elsewhere(lists, header)
+            found = borrowed(named.side, share, {**others, share: [*own, *others.get(share, ())]})
+            return found._replace(records=partial(in_turn, found.records))
+
+        named = Source(Side(header, hashes), partial(in_turn, records), _BLOBS_AT_ONCE)
+        return _Origin(named, pooled)
+
+    async def _fetch(self, kept: KeptList, source: _Origin, base: Side | None, wanted: ChunkSet) -> Undo:
+        """If too few servers have some chunk, the undo has only what could be borrowed.
+
+        A share of a miscoded version can be had only from its former holder, who could otherwise not leave.
+        """
         keep = self._space.keeping(kept)
         try:
-            return await difference(source, base, wanted, keep)
-        except RottenError:
-            if lenders := await self._lenders(kept, source.side.header):
-                undo = await difference(borrowed(source.side, lenders), base, wanted, keep)
-                if undo.places():
-                    return undo
+            return await difference(source.named, base, wanted, keep)
+        except (RottenError, MiscodedError):
+            undo = await difference(await source.pooled(await self._lenders(kept, source.header)), base, wanted, keep)
+            if undo.places():
+                return undo
             raise
 
     async def _lenders(self, kept: KeptList, header: Header) -> list[Source]:
