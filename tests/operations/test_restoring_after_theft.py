@@ -135,3 +135,40 @@ def test_a_list_of_aliases_that_can_be_neither_read_nor_deleted_locks_nobody_out
     assert b"accounts: is another member's" in zoe("rekey", code, "--unshare", code=4).stderr
     zoe("restore", "home:", "--at", f"{datetime.now(UTC).date()}T00:00Z")
     assert copied(zoe, tmp_path / "back") == PAPERS
+
+
+async def spoil_the_top(thief):
+    await call_saved_what_nobody_has(thief, thief.file(WriteCap((await thief.aliases.get("home")).body)))
+
+
+async def spoil_a_file(thief):
+    await add_an_unknown_section(thief, thief.file((await thief.path("home:papers/p0").entry()).cap))
+
+
+async def link_to_a_colleagues_directory(thief):
+    await thief.path("home:out").link(thief.path("accounts:"))
+
+
+async def disown_the_alias(thief):
+    await thief.aliases.add("home", await thief.aliases.remove("home"))
+
+
+@pytest.mark.parametrize("spoil", [spoil_the_top, spoil_a_file, link_to_a_colleagues_directory, disown_the_alias])
+def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_taken_back(household, tmp_path, spoil):
+    grid, zoe, _, laptop = household
+    overwrite(lambda *arguments: tenfold(*arguments, "--home", laptop), laptop, tmp_path)
+    with connect_blocking(laptop) as thief:
+        known = {thief.aliases.get("home"), *(thief.path(f"home:{path}").entry().cap for path in ("papers", *PAPERS))}
+        thief.thread.run(lambda: spoil(thief.twin))
+
+    code = coop(grid, "rekey", "zoe").text
+    publish(grid)
+    assert b"'home':" in zoe("rekey", code, "--unshare", code=4).stderr
+    midnight = f"{datetime.now(UTC).date()}T00:00Z"
+    if spoil is not spoil_the_top:
+        assert b"restore all of home:" in zoe("restore", "home:papers/p0", "--at", midnight, code=4).stderr
+    zoe("restore", "home:", "--at", midnight)
+    assert copied(zoe, tmp_path / "back") == PAPERS
+    with connect_blocking(zoe.home) as own:
+        assert known.isdisjoint({own.aliases.get("home"), *(own.path(f"home:{path}").entry().cap for path in PAPERS)})
+    zoe("restore", "home:papers/p0", "--at", midnight)

@@ -10,6 +10,8 @@ key that also depends on the member's new device key. The keeper knows that one,
    nothing is lost wherever this is cut off.
 4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
    directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
+5. A thief can make an unsharing fail. So step 1 marks each such alias as being unshared, and only a finished unsharing
+   removes the mark. Until then, a restore builds a new tree under fresh keys: see `history/roots.py`.
 """
 
 from collections.abc import Iterable
@@ -21,7 +23,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenfold.client.api.grid import Grid, connect
-from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.aliases import Aliases, is_top
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
@@ -247,7 +249,7 @@ async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool] | 
 async def _move_list(grid: Grid, keys: Keys) -> None:
     async def copy(entries: list[Entry], rows: Rows) -> None:
         """It replaces nothing: another device may have done all this, and put a fresh cap there."""
-        for entry in entries:
+        for entry in (one.but(is_unsharing=True) if is_top(one) else one for one in entries):
             if not (there := await rows.get(entry.name)):
                 await rows.set(entry.name, entry)
             elif entry.cap and (there.cap, there.next_cap) != (entry.cap, entry.next_cap):

@@ -3,6 +3,8 @@
 The old tree goes into the directory that has the alias now if that has become of the old one, or if it is the member's
 alone. Otherwise the alias gets a new directory with fresh keys. No cap is lost: what had the alias, and the old
 directory if it still exists, get aliases of their own.
+
+A tree whose caps could not be taken back gets nothing, since a thief could destroy it again. It is set aside unread.
 """
 
 from collections.abc import Iterator
@@ -12,7 +14,7 @@ from tenfold.client.directory.aliases import is_top
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.history.names import has_ended, is_same, may_be_left
+from tenfold.client.history.names import is_same, may_be_left
 from tenfold.client.history.planning import Action, Change
 from tenfold.errors import ConflictError
 from tenfold.format.caps import Cap
@@ -31,11 +33,11 @@ class Root(NamedTuple):
     aside: tuple[Entry, ...] = ()
 
     @classmethod
-    async def of(cls, path: "GridPath", then: Entry) -> "Root":
+    async def of(cls, path: "GridPath", then: Entry, *, is_exposed: bool) -> "Root":
         grid, alias = path.grid, clean_alias(str(path.root))
         now = await grid.aliases.directory.get(alias) if await grid.aliases.all() else None
-        is_there = bool(now and now.cap and not await has_ended(grid, now.cap))
-        if now and is_there and (is_same(then, now) or (is_top(now) and not now.given)):
+        is_there = bool(now and now.cap and await may_be_left(grid, now.cap))
+        if now and is_there and not is_exposed and (is_same(then, now) or (is_top(now) and not now.given)):
             return cls(then, now, now.cap)
         is_left = await may_be_left(grid, then.write_cap)
         if is_left and not (is_there or is_top(then)):  # It lies in a tree, so it stays there.
