@@ -1,0 +1,28 @@
+# Write caps that are given out after an erasure
+
+## The problem
+
+Servers hold an erased version for eight days, and show it to whoever proves the file's write cap. A directory's earlier
+versions have the caps of its former entries. So a write cap that is given out after `rm --final` or `history --forget`
+opens what was erased. `tests/versions/test_limits_of_holds.py` shows it, and it is still open.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Servers show an erased version only to its owner | Not built. The owner of a shared directory could then not restore a colleague's files after a theft |
+| Servers show it only to those who had the cap before the erasure | They cannot know who did |
+| `cap` refuses while the tree names a file that is erased and held, as it does for files that were moved out | Built: [the patch](patches/refusing-caps-after-an-erasure.patch). Dropped, for the reasons below |
+
+The patch refuses after `rm --final`, and after `--forget` of the file or of its directory, and gives the cap once the
+hold has ended. Its message offered `unshare` as the quick way out, and a test of that advice failed.
+
+`unshare` copies a directory with the old caps in it, and then rewrites each name. So the history of the copy names the
+old files, which are deleted and held. That is one more way to the same leak. It also means that the patch refuses a
+write cap for eight days after an `unshare`, which is just when a member wants to give a new one out.
+
+## What a cure needs
+
+`unshare` must first erase the history of each directory that it has made. A run that spans a midnight would still leave
+a held version with old caps. And without a way out that keeps history, emptying the trash would keep a member from
+sharing any directory above it for eight days.
