@@ -109,7 +109,6 @@ async def test_a_burst_on_a_larger_grid_stays_under_the_ceiling(world, grid):
     assert await total(grid) <= CEILING * SLACK
 
 
-@known("a large save is checked before its parts are put together, and charged after")
 @on_device(converges=False)
 async def test_large_saves_that_commit_at_once_stay_under_the_ceiling(world, grid):
     async def rewrite(file):
