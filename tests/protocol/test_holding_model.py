@@ -6,7 +6,7 @@ from model import holding
 from tenfold.protocol.file import vouching
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, Nights
 
-LATE_SEEDS = {"passed-day": 7, "compare-unsettled": 36, "marked": 50}
+LATE_SEEDS = {"ask-again": 27, "compare-unsettled": 36, "older-copies": 43}
 """They are tried first, to save time."""
 NOON_S = 100 * DAY_S + DAY_S // 2
 
