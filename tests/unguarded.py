@@ -27,4 +27,4 @@ def both_kinds_of_moves(request):
 @pytest.fixture
 def no_notices(monkeypatch):
     """Nothing that is removed refuses saves, as if each remover had been killed just before it saw to that."""
-    monkeypatch.setattr(notices, "due", nothing)
+    monkeypatch.setattr(notices, "_post", nothing)

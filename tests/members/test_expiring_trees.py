@@ -161,6 +161,7 @@ async def test_emptying_the_trash_also_ends_what_a_dead_expiry_would_have_kept()
     assert steps > 10
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("pause_at", [3, 5])
 @simulated(converges=False)
 async def test_the_same_on_simulated_servers(world, pause_at):

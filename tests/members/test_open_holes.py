@@ -26,7 +26,6 @@ async def test_a_file_that_leaves_a_share_by_ln_and_rm_is_closed_to_it():
     assert await home.shown(kept) != "secret"
 
 
-@known("a restore moves an unchanged file back with its keys")
 @on_device()
 async def test_a_file_that_a_restore_takes_out_of_a_share_is_closed_to_it(world, grid):
     root = await tree(grid, "wages", "shared/notice")
@@ -46,7 +45,6 @@ async def test_a_cap_stops_opening_a_file_that_was_renamed_over_its_own_and_back
     assert await home.shown(kept) != "secret"
 
 
-@known("only what a handed-out cap leads to is told of its removal")
 async def test_a_file_that_was_opened_by_name_takes_no_save_in_the_trash():
     home = await Household.make("put log first")
     grid = home.session()
@@ -58,7 +56,6 @@ async def test_a_file_that_was_opened_by_name_takes_no_save_in_the_trash():
     assert await home.shown(file.cap) == "first"
 
 
-@known("a removal tells nothing unless a cap was handed out for the removed entry, or for one inside it")
 @pytest.mark.parametrize(("removal", "name"), [("rm team/d/f", "d/f"), ("rm-r team/d", "d/new")])
 async def test_a_colleagues_upload_fails_if_its_place_in_a_share_is_removed_meanwhile(removal, name):
     home = await Household.make("mkdir team/d", "put team/d/f first", "alias team team")
@@ -71,14 +68,12 @@ async def test_a_colleagues_upload_fails_if_its_place_in_a_share_is_removed_mean
         assert (await home.files()).get(f"team/{name}") == "late"
 
 
-@known("a restore lifts the notices before the tree leaves the trash")
 async def test_a_share_takes_no_save_in_the_trash_after_a_killed_restore():
     async for home in cut_off(("mkdir team", "put team/f first", "alias team team", "rm-r team"), "restore team"):
         if not await home.run("put team:f late", member="sam"):
             assert await home.files() == {"team/f": "late"}
 
 
-@known("a repeat begins a new copy, and the first one counts until it is tidied away")
 async def test_a_killed_move_out_of_a_share_can_be_repeated_with_room_for_one_copy():
     first = "mkdir team/d", "fill team/d/f 500000", "fill team/d/g 500000", "alias team team"
     async for home in cut_off(first, "mv team/d d"):

@@ -40,6 +40,7 @@ async def test_a_young_file_that_another_device_has_saved_goes_to_the_trash(shar
         assert [one.path for one in await root.trash()] == ["minutes"]
 
 
+@pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("text", ["", "mine"])
 async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept(text):
     for steps in itertools.count():

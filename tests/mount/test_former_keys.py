@@ -4,8 +4,11 @@ import errno
 import os
 import shutil
 import subprocess
+from contextlib import nullcontext
 
 import pytest
+
+from tenfold.client.directory.errors import InTrashError
 
 
 def test_a_directory_that_a_file_has_left_is_copied_into_a_share(here, root):
@@ -38,15 +41,35 @@ def test_a_directory_that_its_member_has_only_mounted_is_no_share(shared_grid, s
     assert (root / "film").entry().cap == film.cap
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after EXDEV the copy and the removal are separate steps")
-def test_a_colleagues_edit_during_a_move_out_of_a_share_is_in_the_copy_or_refused(root, here):
+@pytest.mark.parametrize("change", ["append", "save by renaming", "add a file"])
+@pytest.mark.parametrize("moved", ["d", "d/log"])
+def test_a_colleagues_save_during_a_move_out_of_a_share_keeps_its_name(root, here, moved, change):
+    (root / "team/d").mkdir(parents=True)
+    (root / "team/d/log").create(b"first")
+    (root / "team").cap()
+    late = root / (name := "team/d/new" if change == "add a file" else "team/d/log")
+
+    def copy_and_change(source, target):
+        shutil.copy2(source, target)
+        if change == "append":
+            late.open().append(b" late")
+        else:
+            (root / "team/d/tmp").create(b"first late")
+            (root / "team/d/tmp").rename(late)
+
+    is_apart = (moved, change) == ("d/log", "add a file")
+    with nullcontext() if is_apart else pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
+        shutil.move(here / "team" / moved, here / "moved", copy_and_change)
+    late.open().append(b" later")
+    assert late.open().read() == b"first late later"
+    os.remove(here / name)
+
+
+def test_a_colleagues_save_after_a_move_out_of_a_share_is_refused(root, here):
     (root / "team").mkdir()
     colleagues = (root / "team/log").create(b"first")
     (root / "team").cap()
-
-    def copy_and_append(source, target):
-        shutil.copy2(source, target)
+    subprocess.run(["mv", here / "team/log", here / "log"], check=True)
+    with pytest.raises(InTrashError):
         colleagues.append(b" late")
-
-    shutil.move(here / "team/log", here / "log", copy_and_append)
-    assert (here / "log").read_bytes() == colleagues.read()
+    assert (here / "log").read_bytes() == b"first"

@@ -214,8 +214,8 @@ def test_a_reader_here_keeps_no_file_alive_for_another_devices_saves(here, there
                 sh(script, here.path)
                 theirs.write(b" and theirs")
         except OSError as error:
-            assert error.errno == errno.ESTALE
-        else:  # The save came before the file's end, or the name had lived for some seconds.
+            assert error.errno == (errno.EACCES if script == "rm log" else errno.ESTALE)
+        else:  # The save came before the file's end.
             wait_for(is_kept)
         assert reader.read() == b"first"
 

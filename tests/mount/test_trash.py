@@ -157,7 +157,10 @@ def test_a_restore_undoes_just_the_command_that_removed_the_tree(root, here, mon
 
 
 @pytest.mark.parametrize("command", ["echo text > new", "mkdir new", "ln -s b new", 'ln "$F" new', 'mv "$F" new'])
-def test_what_is_added_to_a_working_directory_in_the_trash_does_not_expire(root, here, command, monkeypatch):
+@pytest.mark.parametrize("has_notice", [True, False], ids=["is refused", "does not expire if it comes first"])
+def test_what_is_added_to_a_working_directory_in_the_trash(root, here, command, monkeypatch, request, has_notice):
+    if not has_notice:
+        request.getfixturevalue("no_notices")
     make_tree(root)
     (root / "f").create(b"text")
     folder = os.open(here / "tree/sub", os.O_RDONLY)
@@ -168,9 +171,12 @@ def test_what_is_added_to_a_working_directory_in_the_trash_does_not_expire(root,
 
     try:
         (root / "tree").remove(recursive=True)
-        assert succeeds()
+        assert succeeds() != has_notice
         expire(root, monkeypatch)
-        assert [entry.name for entry in (root / "tree/sub").entries()] == ["b", "new"]
+        if has_notice:
+            assert [entry.name for entry in root.entries()] == ["f"]
+        else:
+            assert [entry.name for entry in (root / "tree/sub").entries()] == ["b", "new"]
     finally:
         os.close(folder)
 

@@ -79,7 +79,7 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
         """As when the remover is killed, or has an earlier release."""
 
     free, passes, work = Removal.free, [], shared.parent.entry().cap
-    monkeypatch.setattr(notices, "post", nothing)
+    monkeypatch.setattr(notices, "_post", nothing)
     monkeypatch.setattr(notices, "add", notices.add if is_told else nothing)
     shared.remove(recursive=True)
     async with tenfold.connect(live.home) as grid:

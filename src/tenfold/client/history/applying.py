@@ -21,7 +21,6 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.removal import notices
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.restoring import Restoring
 from tenfold.client.directory.trees.walking import Item
@@ -195,9 +194,9 @@ class Applying:
     async def _revert(self, old: Old) -> None:
         assert old.cap and old.revision
         version = self._plan.versions.get(old.cap) if self._is_pinned else None
-        if old.match and old.match.removed_us and not old.is_placed:
-            await notices.lift(self._session, old.match.entry)
-        await self._session.file(old.cap).restore(old.revision, if_version=version)
+        file = self._session.file(old.cap).opened_by(None)
+        file.saves_in_trash = bool(old.match and old.match.removed_us and not old.is_placed)
+        await file.restore(old.revision, if_version=version)
         self._reverted.add(old.cap)
         self._begun = True
 

@@ -176,13 +176,15 @@ class Plan:
         if any(old.problem and old.entry.kind is Kind.DIRECTORY for _, old in self.top.under()):
             await each(list(self.added()), self._spare_if_older, AT_ONCE)
         self._note_shares()
-        await each([old for _, old in self.top.under() if old.revision], self._check, AT_ONCE)
+        contents = {old: old.revision for _, old in self.top.under() if old.revision}
+        await each(contents, self._check, AT_ONCE)
         for parent, old in self.top.under():  # A share's readers may have kept its key, and must get no fresh one.
             if old.match and old.match.place.directory != parent.cap:
                 old.is_placed = False
                 was_unshared = old.enters_share and not old.problem and old.entry.mark in old.match.entry.was
-                if old.entry.counted and (was_unshared or (old.leaves_share and _gains(old))):
+                if old.entry.counted and (was_unshared or (old.leaves_share and (_gains(old) or not old.problem))):
                     self._unmatch(old)
+                    old.revision = None if old.problem else contents.get(old)
                     if old.revision:
                         await self._check(old)
         await each([step for step in self.top.under() if step[1].entry.kind is Kind.FILE], self._sort_logs, AT_ONCE)

@@ -78,8 +78,14 @@ class OpenFiles:
             if is_replaced and (shared := self._open.get(cap.index)) and shared.make:
                 with contextlib.suppress(TenfoldError):  # Only a file that has been made can become a pointer.
                     await shared.make(b"")
+            if file := (opened := self._open.get(cap.index)) and opened.file:
+                was_removed, file.saves_in_trash = file.saves_in_trash, True  # As on a disk, programs here write on.
             try:
                 yield
+            except BaseException:
+                if file:
+                    file.saves_in_trash = was_removed
+                raise
             finally:
                 self._grid.chores.release(cap)
 

@@ -4,7 +4,7 @@ Every chore is first written down in its directory, so one that never runs is do
 """
 
 import asyncio
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
@@ -25,6 +25,7 @@ RETRY_S = 60.0
 CLOSE_PATIENCE_S = 3.0
 """A closing session works on until its chores have made no progress for this long."""
 INTERRUPTED_S = 1.0
+_POSTED_REMEMBERED = 4096
 
 Chore = asyncio.Task[TenfoldError | None]
 
@@ -89,6 +90,11 @@ class Chores:
         """By directory, the rows that its next chore takes to the trash."""
         self.filed: set[Cap] = set()
         """The directories whose next save is to say that they have a trash. See `trash/missing_trash.py`."""
+        self.posting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self.posted: OrderedDict[str, None] = OrderedDict()
+        """The keys of the latest rows whose notices this session has posted. See `removal/notices.py`."""
+        self.refilling: list[Cap] = []
+        """Directories in a trash that take this session's names, since it is restoring them."""
         self.revived_us: dict[Cap, int] = {}
         """For each directory that this session has revived, when its names had last changed."""
         self.settling: list[Cap | None] = []
@@ -128,6 +134,11 @@ class Chores:
 
     def has(self, directory: Cap, key: str) -> bool:
         return key in self.holds or (directory in self._work and key in self._work[directory].keys)
+
+    def note_posted(self, key: str) -> None:
+        self.posted[key] = None
+        if len(self.posted) > _POSTED_REMEMBERED:
+            self.posted.popitem(last=False)
 
     def add_rider(self, directory: Cap, rider: Rider) -> None:
         self._work[directory].riders.append(rider)

@@ -9,15 +9,15 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory.background.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
+from tenfold.client.directory.background.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider, ended
 from tenfold.client.directory.background.contested import Contested, check_uncontested
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.legacy import finishing as legacy
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.legacy.mending import mended, needs_mending
-from tenfold.client.directory.names import fold
+from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.freeing import free
 from tenfold.client.directory.removal.removing import given_up
@@ -30,7 +30,6 @@ from tenfold.client.directory.stored.rows import HOLD_S, LONGEST_UPLOAD_HOLD_S, 
 from tenfold.client.directory.stored.rules import Outcome, Pending, Step
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.filing import file_after, file_and_drop
-from tenfold.client.directory.trash.fingerprints import stamp_of
 from tenfold.client.directory.trash.trashed import is_bound_for_trash
 from tenfold.client.directory.unshare import sealing
 from tenfold.client.local.source import Data
@@ -41,6 +40,8 @@ T = TypeVar("T")
 
 STALLED_UPLOAD_S = 86_400
 """An upload that has not arrived takes no space, so it is given this long to outlast an outage."""
+_REOPENING_S = 3.0
+"""How long a lookup waits for what a dead restore has left to do. A large tree is finished in the background."""
 
 
 class Upkeep:
@@ -101,6 +102,7 @@ class Upkeep:
                 self._chores.settling.remove(unsettled.entry.cap)
         for rider in riders:
             rider.saved = True
+        posting: list[Chore] = []
         for row in written:
             if row.move:
                 continue
@@ -116,13 +118,14 @@ class Upkeep:
                 chore = file_after(self, row, 0 if row.register else RIDE_S)
                 if freeing is not None and row.register:  # Its other names must show the new count.
                     freeing.append(chore)
-                if row.kind is Kind.FILE and row.is_given:
-                    chore = self._chores.start(self.cap, row.name, partial(self._post_notice, row))
-                    if freeing is not None:
-                        freeing.append(chore)
+                chore = self._chores.start(
+                    self.cap, row.name, partial(notices.after_removal, self.session, self.cap, row)
+                )
+                posting.append(chore)
             elif row.hidden and row.name not in self._chores.holds:
                 self._hold(row)
         self._watch_each(hidden)
+        await ended(posting, wait=True)
         return result
 
     async def fill(self, entry: Entry, data: Data = b"", sections: Sections | None = None) -> bool:
@@ -179,6 +182,10 @@ class Upkeep:
         if needs_mending(entry):
             change = await mended(self.session, entry)
             await self.edit(lambda rows: rows.swap(entry.name, change))
+
+    def reopen(self, entry: Entry) -> Chore:
+        """Lets an entry that has come out of a trash take saves again."""
+        return self._chores.start(self.cap, entry.name, partial(notices.after_return, self.table, entry))
 
     def give_up(self, row: Entry) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""
@@ -245,6 +252,8 @@ class Upkeep:
         for change in rules.pending(row):
             if (entry := await self._counted(row, change)) != row:
                 return entry and await self._settled(entry)
+        if row.is_reopening and self._is_unattended(row) and not TRASH_LABEL.match(row.name):
+            await asyncio.wait([self.reopen(row)], timeout=_REOPENING_S)
         if row.state is State.NAMED and legacy.is_left(row):
             self._start(row, partial(legacy.finish_soon, self, row))
         return row
@@ -263,12 +272,6 @@ class Upkeep:
         elif change is Pending.UNSHARING:  # The old file may have been closed and deleted since its row was read.
             return (await self.table.get_each([row.name]))[0][0]
         return rules.counts_as(row, change, outcome)
-
-    async def _post_notice(self, removed: Entry) -> None:
-        """For a file, however it has lost its name. Whoever removes a tree sees to that."""
-        with suppress(TenfoldError):
-            caps = await notices.due(self.session, {stamp_of(removed): removed})
-            await notices.post(self.session, caps, self.cap, removed)
 
     def _rewrite_soon(self, row: Entry, change: Pending, outcome: Outcome) -> None:
         if change is not Pending.MAKING:
@@ -401,7 +404,7 @@ async def drop_unmade(seen: Entry, rows: Rows) -> None:
 
 
 def _is_unfinished(entry: Entry) -> bool:
-    return rules.is_in_doubt(entry) or legacy.is_left(entry)
+    return rules.is_in_doubt(entry) or entry.is_reopening or legacy.is_left(entry)
 
 
 def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:

@@ -26,13 +26,12 @@ from tenfold.client.directory.adding.successors import take_place_of
 from tenfold.client.directory.background.chores import Chore
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, Move, Role, State
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, Move, Role, State
 from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, InTrashError, preparing
 from tenfold.client.directory.links.linking import further_name
 from tenfold.client.directory.moves import moving, tickets
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
-from tenfold.client.directory.removal import notices
 from tenfold.client.directory.renames import origin
 from tenfold.client.directory.renames.pointers import CalledOffError, Moved, SameFile, Terms, make_if_new
 from tenfold.client.directory.session import Session
@@ -47,7 +46,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.config.units import show_size
 from tenfold.errors import DeletedError, RefusedError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.crypto import KEY_BYTES, tagged_hash
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import NUMBER_BYTES, Ticket
@@ -116,7 +115,8 @@ async def move(
     if top.kind is Kind.DIRECTORY:
         await moving.check_outside(target, top)
     await sealing.check_open(session, name, source.cap, target.cap)
-    stage = Entry.for_cap(session.peers.host.random.randbytes(8).hex(), _fresh_cap(session, Kind.DIRECTORY), owned=True)
+    stage = Entry.for_cap(_stage_name(target, top), _fresh_cap(session, Kind.DIRECTORY), owned=True)
+    await _free_earlier_copies(target, stage.name)
     async with target.expecting(stage) as arrival:
         copy = _Copy(Upkeep(session, stage.write_cap), name, [target.cap, *(one.cap for one in await _of(trail))])
         with preparing():
@@ -125,11 +125,24 @@ async def move(
         unpinned = terms._replace(pin="")
         moved = await moving.move(copy.stage, name, target, new_name, unpinned, trail, freeing, first=close)
         freeing.append(target.give_up(arrival.row))
-    await notices.post(session, copy.given(), source.cap, top)
     if copy.was_shared:
         log.warning("%r has new keys, so the caps that were handed out for it or for its contents do not follow", name)
     on_copied(copy.copies)
     return moved
+
+
+def _stage_name(target: Upkeep, top: Entry) -> str:
+    """Each attempt to move this entry there has the same. It tells the directory's readers nothing."""
+    return tagged_hash("copy-stage", target.cap.write_cap().body + top.write_cap.index + top.token.to_bytes(8))[
+        :8
+    ].hex()
+
+
+async def _free_earlier_copies(target: Upkeep, stage_name: str) -> None:
+    """A killed attempt's copy would otherwise take the room that this one needs."""
+    for row in (await target.table.listing()).hidden:
+        if row.name.startswith(stage_name + HIDDEN):
+            await asyncio.shield(target.give_up(row))
 
 
 async def _of(trail: moving.Trail | None) -> list[Entry]:
@@ -186,10 +199,6 @@ class _Copy:
     @property
     def was_shared(self) -> bool:
         return any(name.is_shared for names in self._names.values() for name in names)
-
-    def given(self) -> list[Cap]:
-        """The directories that a synced folder may have by a read cap, which cannot ask for the verdict."""
-        return [cap for cap, names in self._names.items() if cap.directory and names[0].given and names[0].sole_name]
 
     async def update(self, top: Entry, verdict: WriteCap | None) -> None:
         """With a verdict, each original is closed before it is read."""

@@ -42,7 +42,7 @@ from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.moves import tickets, veils
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import doubt_name
-from tenfold.client.directory.removal import notices, unlinking
+from tenfold.client.directory.removal import unlinking
 from tenfold.client.directory.removal.closing import has_nothing_to_restore, stop_closing
 from tenfold.client.directory.removal.unlinking import release
 from tenfold.client.directory.renames import origin, pointers, pointing
@@ -60,6 +60,7 @@ from tenfold.errors import (
     BadInputError,
     BygoneError,
     ConflictError,
+    OutcomeUnknownError,
     RefusedError,
     TenfoldError,
 )
@@ -237,6 +238,8 @@ async def move(
             await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
+        if entry.counted and (terms.leaves_trash or rows.is_in_trash):  # Caps reach into a removed tree.
+            entry = entry.but(is_reopening=target.cap not in session.chores.refilling)
         return await origin.departing(rows, entry), ticket
 
     async def arrive(change: Change, entry: Entry, ticket: Ticket, rows: Rows) -> Plan | None:
@@ -279,7 +282,8 @@ async def move(
     await sealing.check_open(session, name, source.cap, target.cap)
     await carry_out(session, name, prepare, freeing)
     assert moved
-    await notices.lift_after_move(session, source.cap, moved[0])
+    if moved[0].is_reopening and (error := await asyncio.shield(target.reopen(moved[0]))):
+        raise OutcomeUnknownError(f"{new_name!r} has its name, but may not take saves yet: {error}") from error
     if session.hints.is_automatic and (cap := moved[0].cap):  # A folder may know it from before an edit elsewhere.
         session.hints.note_saved(cap)
     return moved

@@ -28,6 +28,7 @@ from tenfold.client.directory.trash.missing_trash import has_trash
 from tenfold.client.directory.trash.trashed import closing
 from tenfold.client.directory.trees.walking import check_none_missing
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.removed import TRASHED
 from tenfold.errors import (
     ConflictError,
     DeletedError,
@@ -162,10 +163,12 @@ async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, f
 
 
 async def reopen(session: Session, directory: Cap) -> None:
-    """Lets a directory in the trash take names again."""
+    """Lets a restore fill a directory in the trash again. For everybody else, a notice takes the place of its mark."""
 
     async def unmark(draft: Draft) -> None:
-        draft.sections[Tag.EMPTIED] = b""
+        if draft.snapshot and draft.snapshot.header.section(Tag.EMPTIED):
+            draft.sections[Tag.EMPTIED] = b""
+            draft.sections[Tag.REMOVED] = draft.sections.get(Tag.REMOVED) or TRASHED
 
     table = Table(session, directory)
     with preparing():

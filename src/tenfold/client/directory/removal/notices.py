@@ -1,30 +1,40 @@
-"""Telling those who have only a cap that its file or directory has been removed. They cannot read the row that says so.
+"""Telling those who have only a cap that its file or directory is in a trash. They cannot read the row that says so.
 
-The *notice* is a section of the header. With it a file takes no edit and a directory no new name, since those would
-land in a trash (`write/removed.py`). It also keeps a synced folder from taking the freeing of a tree for deletions.
+The *notice* is a section of the header. With it a file takes no edit and a directory no new name (`write/removed.py`).
+It also keeps a synced folder from taking the freeing of a tree for deletions.
 
-- All that a cap which was handed out leads to gets it just after it has gone to the trash.
-- Any directory gets it by the very save that discards its names for good. So no reader sees them go without it.
-- It is lifted before a tree leaves the trash, and again afterwards, since the remover may have been slow. A remover
-  that is slower still finds the tree gone from the trash, and lifts it itself. That of a directory which is being freed
-  is lifted only afterwards, since the freeing may have won.
+**The notices follow the name, and the row says so until they have.** All that goes to a trash gets one before the
+removal returns, and loses it only once the restore has given the name back. If the session dies in between, the next
+writer who sees the row does the rest:
 
-A save that comes before the notice changes the entry's fingerprint, and so brings it back (`trash/fingerprints.py`).
+| The row | What is due |
+|---|---|
+| Is hidden, and bound for the trash | Notices, from the top down. Only then is it filed (`trash/filing.py`) |
+| Has `is_reopening` | Lifting them. Only then does it lose that mark |
+
+A slow session may post notices after a restore, or lift them after another removal. So each looks at the row again
+afterwards, and undoes its work if the name has moved. A save that comes before the notice changes the entry's
+fingerprint, so the entry does not expire (`trash/fingerprints.py`).
+
+A directory also gets a notice by the very save that discards its names for good, so no reader sees them go without it.
 `model/removal_notices.py` checks these rules.
 """
 
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from functools import partial
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.register import Register, has_other_names
+from tenfold.client.directory.renames.pointers import make_if_new
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash.fingerprints import Stamp
-from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import How, trash_cap
 from tenfold.client.write import removed
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.removed import ENDING, TRASHED
@@ -33,6 +43,13 @@ from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.features import PROTOCOL_6
+
+_PASSES = 4
+"""How often a session follows a name that others keep removing and restoring. Each of those follows it too."""
+
+
+class _Needless(Exception):
+    """Ends an edit without a save."""
 
 
 def is_removed(header: Header) -> bool:
@@ -43,66 +60,151 @@ async def add(draft: Draft) -> None:
     draft.sections[Tag.REMOVED] = ENDING
 
 
-async def due(session: Session, tree: dict[Stamp, Entry]) -> list[Cap]:
-    """What is to get a notice when this tree is removed, from the top down. What has another name lives on.
-
-    Release 0.7.0 lifts only the notices of directories, so while it may take part no file gets one.
-    """
-    given = {stamp.names for stamp, entry in tree.items() if entry.is_given and entry.counted}
-    kinds = {Kind.DIRECTORY, *[Kind.FILE] * (PROTOCOL_6 in session.peers.groups.roster.features)}
-    reached = [
-        (stamp.names, entry)
-        for stamp, entry in tree.items()
-        if entry.counted and not given.isdisjoint(stamp.names[:depth] for depth in range(len(stamp.names) + 1))
-    ]
-    linked = [(stamp.names, entry) for stamp, entry in tree.items() if entry.register and reached]
-    staying = [names for names, entry in linked if await has_other_names(session, entry)]
-    return [
-        entry.write_cap
-        for names, entry in reached
-        if entry.kind in kinds and not any(names[: len(one)] == one for one in staying)
-    ]
+# ---- Following a name ----
 
 
-async def post(session: Session, caps: list[Cap], holder: Cap, top: Entry) -> None:
-    """For an entry that has just lost its name in `holder`. The removal stands whether or not this works."""
+async def after_removal(session: Session, holder: Cap, row: Entry) -> None:
+    """For a row that is bound for the trash. The removal stands whether or not this works."""
+    chores = session.chores
+    if row.counted and not row.name.endswith(How.CLOSED):
+        async with chores.posting.setdefault(row.name, asyncio.Lock()):
+            if row.name not in chores.posted:
+                with suppress(TenfoldError):
+                    await _follow(session, holder, row, is_trashed=True)
+                    chores.note_posted(row.name)
 
-    async def post_on(cap: Cap) -> None:
-        with suppress(TenfoldError):
-            await _change(session, b"", TRASHED, cap)
 
-    async def is_in_trash() -> bool:
-        if any(map(top.names_same, (await Table(session, holder).listing()).hidden)):
-            return True
-        with suppress(NotFoundError):
-            _, entries, hidden = await Table(session, trash_cap(holder.write_cap())).listing()
-            return any(map(top.names_same, entries + hidden))
-        return False
+async def after_return(table: Table, entry: Entry) -> None:
+    """For an entry that has come out of a trash, or out of a removed tree."""
 
-    if caps:
-        for are_directories in True, False:  # A restore looks for files' notices in directories that have one.
-            await each([cap for cap in caps if cap.directory == are_directories], post_on)
-        with suppress(TenfoldError):
-            if not await is_in_trash():
-                await _lift(session, top, TRASHED)
+    def reopened(now: Entry | None) -> Entry | None:
+        return now.but(is_reopening=False) if now and now.serial == entry.serial and now.names_same(entry) else now
+
+    if not await _lies_in_trash(table, entry):  # Otherwise the restore of that directory sees to it.
+        await _follow(table.session, table.cap, entry, is_trashed=False)
+    await table.edit(lambda rows: rows.swap_unless_moving(entry.name, reopened))
 
 
 @asynccontextmanager
-async def lifted(session: Session, top: Entry) -> AsyncIterator[None]:
-    """Around the move that takes an entry out of a trash."""
-    await lift(session, top)
-    yield
-    with suppress(TenfoldError):
-        await _lift(session, top, TRASHED, ENDING)
+async def closed(session: Session, holder: Cap, file: Entry) -> AsyncIterator[None]:
+    """Around a removal that depends on what the file holds. No save can come between the check and the removal."""
+
+    async def undo() -> None:
+        await _follow(session, holder, file, is_trashed=await _is_trashed(Table(session, holder), file))
+
+    try:
+        await _post(session, file)
+        yield
+    except BaseException:
+        await asyncio.shield(session.chores.start(holder, file.name, undo))
+        raise
 
 
-async def lift_after_move(session: Session, source: Cap, moved: Entry) -> None:
-    """Caps reach into the trash, so a plain move may have taken a directory out of a removed tree."""
-    seen = session.file(source).last_seen
-    is_from_removed = seen and seen.header and is_removed(Header.parse(seen.header))
-    if is_from_removed or (moved.given and moved.kind is Kind.DIRECTORY):
+@contextmanager
+def refilling(session: Session, directory: Cap) -> Iterator[None]:
+    """A restore gives a directory its names back while it still lies in the trash, and refuses everybody else's."""
+    session.chores.refilling.append(directory)
+    try:
+        yield
+    finally:
+        session.chores.refilling.remove(directory)
+
+
+async def _follow(session: Session, holder: Cap, top: Entry, *, is_trashed: bool) -> None:
+    lifted = (
+        (TRASHED,) if is_trashed else (TRASHED, ENDING)
+    )  # Only one who has the name back knows that no freeing won.
+    for _ in range(_PASSES):
+        await (_post(session, top) if is_trashed else _lift(session, top, *lifted))
+        was_trashed, is_trashed = is_trashed, await _is_trashed(Table(session, holder), top)
+        if is_trashed == was_trashed:
+            return
+
+
+async def _is_trashed(holder: Table, top: Entry) -> bool:
+    """It looks where a removed name goes in that order. Whole listings are needed only after a race."""
+    trash = Table(holder.session, trash_cap(holder.cap.write_cap()))
+    name, _, label = top.name.partition(HIDDEN)
+    if not label and await _has(holder, name, top):
+        return await _lies_in_trash(holder, top)
+    with suppress(NotFoundError):
+        if label and (await _has(holder, top.name, top) or await _has(trash, label + name, top)):
+            return True
+    with suppress(NotFoundError):
+        _, entries, hidden = await holder.listing()
+        if any(map(top.names_same, entries)):
+            return await _lies_in_trash(holder, top)
+        if any(map(top.names_same, hidden)):
+            return True
+        _, entries, hidden = await trash.listing()
+        return any(map(top.names_same, entries + hidden))
+    return False
+
+
+async def _has(table: Table, key: str, top: Entry) -> bool:
+    (row,), _ = await table.get_each([key])
+    return bool(row and row.names_same(top))
+
+
+async def _lies_in_trash(holder: Table, entry: Entry) -> bool:
+    """For an entry that the directory has. A hard link may have a name elsewhere."""
+    is_in_removed = is_removed(await holder.file.own_header())
+    return is_in_removed and not (entry.register and await has_other_names(holder.session, entry))
+
+
+# ---- Posting ----
+
+
+async def _post(session: Session, top: Entry) -> None:
+    """A directory is listed once it takes no new name, so nothing in it is missed. What has another name lives on.
+
+    What cannot be saved is passed over. Release 0.7.0 lifts only the notices of directories, so while it may take part
+    no file gets one.
+    """
+
+    async def visit(entry: Entry) -> list[Entry]:
         with suppress(TenfoldError):
-            await _lift(session, moved, TRASHED)
+            if entry.register and not {*await Register(session, entry).tokens()} <= tokens[entry.cap]:
+                return []
+            entered.add(entry.cap)
+            with suppress(TenfoldError, _Needless):
+                await make_if_new(session, entry)
+                await _edit(session, entry.write_cap, partial(add_notice, entry))
+            if entry.kind is Kind.DIRECTORY:
+                listed[entry.write_cap] = (await Table(session, entry.write_cap).without_moves()).entries
+                return listed[entry.write_cap]
+        return []
+
+    async def lift_departed(directory: Cap) -> None:
+        """What has been moved or restored out of the tree meanwhile may have got its notice too late."""
+        table = Table(session, directory)
+        with suppress(TenfoldError):
+            staying = {entry.cap for entry in (await table.listing()).entries}
+            for entry in listed[directory]:
+                if entry.cap not in staying and not await _is_trashed(table, entry):
+                    await _lift(session, entry, TRASHED)
+
+    async def add_notice(entry: Entry, draft: Draft) -> None:
+        if not draft.snapshot or is_removed(header := draft.snapshot.header):
+            raise _Needless
+        needs_notice = entry.kind is Kind.DIRECTORY and entry.given  # A read cap cannot ask for the verdict.
+        if not needs_notice and await removed.has_moved_out(
+            entry.write_cap, header.section(Tag.MOVED_OUT), session.file
+        ):
+            raise _Needless
+        draft.sections[Tag.REMOVED] = TRASHED
+
+    kinds = {Kind.DIRECTORY, *[Kind.FILE] * (PROTOCOL_6 in session.peers.groups.roster.features)}
+    tokens, entered, level = defaultdict[Cap | None, set[int]](set), set[Cap | None](), [top]
+    listed: dict[Cap, list[Entry]] = {}
+    while level := [one for one in level if one.counted and one.kind in kinds and one.cap not in entered]:
+        for entry in level:
+            tokens[entry.cap].add(entry.token)
+        level = [one for below in await each({one.cap: one for one in level}.values(), visit) for one in below]
+    await each([directory for directory, entries in listed.items() if entries], lift_departed)
+
+
+# ---- Lifting ----
 
 
 async def lift(session: Session, top: Entry) -> bool:
@@ -112,34 +214,29 @@ async def lift(session: Session, top: Entry) -> bool:
 
 
 async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
-    """A directory loses its marks after its files, so a repeat finds those that are left."""
+    """From the bottom up. So what is moved out of a directory without a notice has none either."""
 
     async def lift_from(cap: Cap) -> None:
         with suppress(NotFoundError, BygoneError):
             header = await session.file(cap).own_header()
             if (notice := header.section(Tag.REMOVED)) in notices or header.section(Tag.MOVED_OUT):
-                await _change(session, notice if notice in notices else None, b"", cap)
+                await _edit(session, cap, partial(_take_off, session, cap, notice if notice in notices else None))
                 were_marked.append(cap)
 
-    async def visit(directory: Cap) -> list[Entry]:
+    async def children(directory: Cap) -> list[Entry]:
         with suppress(NotFoundError, BygoneError):
-            entries = (await (table := Table(session, directory)).listing()).entries
-            header = await table.file.own_header()
-            is_marked = header.section(Tag.REMOVED) or header.section(Tag.MOVED_OUT)
-            files = [one for one in entries if one.kind is Kind.FILE and one.counted and (is_marked or one.is_given)]
-            await each([one.write_cap for one in files], lift_from)
-            if is_marked:
-                await lift_from(directory)
-            return entries
+            return (await Table(session, directory).listing()).entries
         return []
 
     were_marked: list[Cap] = []
-    if top.kind is Kind.FILE and (top.counted or top.former_register):
-        await lift_from(top.caps[0])
+    levels: list[dict[Cap, None]] = []
     entries, entered = [top], set[Cap]()
-    while level := [one.cap for one in entries if one.cap and one.kind is Kind.DIRECTORY and one.counted]:
+    while level := {one.cap: None for one in entries if one.cap and one.counted and one.cap not in entered}:
+        levels.append(level)
         entered.update(level)
-        entries = [one for below in await each(level, visit) for one in below if one.cap not in entered]
+        entries = [one for below in await each([cap for cap in level if cap.directory], children) for one in below]
+    for level in reversed(levels):
+        await each(level, lift_from)
     return bool(were_marked)
 
 
@@ -148,19 +245,23 @@ async def lift_if_stale(session: Session, holder: Cap, directory: Cap) -> None:
     with suppress(TenfoldError):
         notice = (await session.file(directory).own_header()).section(Tag.REMOVED)
         if notice and not is_removed(await session.file(holder).own_header()):
-            await _change(session, notice, b"", directory)
+            await _lift(session, Entry.for_cap("", directory, owned=True), notice)
 
 
-async def _change(session: Session, old: bytes | None, new: bytes, cap: Cap) -> None:
-    """Without a new notice, the file is no longer closed by a move either."""
+async def _take_off(session: Session, cap: Cap, notice: bytes | None, draft: Draft) -> None:
+    """The file is no longer closed by a move either."""
+    if draft.snapshot and draft.snapshot.header.section(Tag.REMOVED) == notice:
+        draft.sections[Tag.REMOVED] = b""
+    if await removed.is_moved_out(cap, draft, session.file, session.peers.host):
+        del draft.sections[Tag.MOVED_OUT]
 
-    async def change(draft: Draft) -> None:
-        if not cap.directory:
-            draft.stand_for_base()
-        if draft.snapshot and draft.snapshot.header.section(Tag.REMOVED) == old:
-            draft.sections[Tag.REMOVED] = new
-        if not new and await removed.is_moved_out(cap, draft, session.file, session.peers.host):
-            del draft.sections[Tag.MOVED_OUT]
+
+async def _edit(session: Session, cap: Cap, change: Callable[[Draft], Awaitable[None]]) -> None:
+    """A save that changes only the header."""
+
+    async def change_file(draft: Draft) -> None:
+        draft.stand_for_base()
+        await change(draft)
 
     async def keep(rows: Rows) -> None:
         pass
@@ -168,5 +269,6 @@ async def _change(session: Session, old: bytes | None, new: bytes, cap: Cap) -> 
     if cap.directory:
         await Table(session, cap).edit(keep, check=change)
     else:
-        await session.file(cap).edit(change, itself=True)
+        await session.file(cap).edit(change_file, itself=True)
+    session.chores.progress += 1
     session.hints.announce(cap.index, session.hints.logged & {cap})

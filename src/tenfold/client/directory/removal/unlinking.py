@@ -12,7 +12,6 @@ from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import doubt_name, has_other_names
-from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.births import young_row
 from tenfold.client.directory.removal.closing import remove_directory, stop_closing
 from tenfold.client.directory.renames import pointing
@@ -82,7 +81,6 @@ async def remove(
     holder.cap.write_cap()
     freeing: list[Chore] = []
     fingerprints: dict[Cap | None, int] = {}
-    shared: list[Cap] = []
     whole = recursive and not final
     if began_us:
         began_us = max(
@@ -92,7 +90,7 @@ async def remove(
         if seen and seen.kind is Kind.DIRECTORY and not whole:
             raise _FoundDirectory(seen)
         if whole and (tree := seen or await holder.get(name)):
-            fingerprints[tree.cap], shared = await _read_tree(holder.session, tree)
+            fingerprints[tree.cap] = await _read_tree(holder.session, tree)
         if check and seen:
             await fingerprint(seen)
             await check()
@@ -103,9 +101,6 @@ async def remove(
         if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
-    await notices.post(
-        holder.session, shared if shared and tree and removed.names_same(tree) else [], holder.cap, removed
-    )
     with finishing(f"{name!r} is removed, and its space will be freed later" + ", so its caps may still work" * final):
         for error in filter(None, await ended(freeing, wait)):
             if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
@@ -119,19 +114,19 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
         holder.session.chores.release(entry.cap, in_use)
 
 
-async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
+async def _read_tree(session: Session, top: Entry) -> int:
     """Doubts its hard links, by one walk if it can. That may be too long for an edit.
 
-    Returns its fingerprint, and what is to get a notice.
+    Returns its fingerprint.
     """
     with suppress(TenfoldError):
         if top.counted:
             stamps = await stamps_at_removal(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))
-            return fingerprint_of(stamps), await notices.due(session, stamps) if top.kind is Kind.DIRECTORY else []
+            return fingerprint_of(stamps)
     await doubt_names_under(session, top)
-    return UNKNOWN, []
+    return UNKNOWN
 
 
 async def _would_be_lost(rows: Rows, entry: Entry) -> bool:

@@ -97,6 +97,7 @@ class Terms(NamedTuple):
     """If given, only the entry with this mark may be moved."""
     leaves_share: bool | None = None
     """If so, it counts as given out. If nobody has said, others may have kept its keys all the same."""
+    leaves_trash: bool = False
 
     def movable(self, entry: Entry) -> Entry:
         if self.pin and entry.mark != self.pin:

@@ -6,11 +6,10 @@ trash with it, so it stays until everything in that can go too, and comes back i
 What cannot be read stays.
 """
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.links.removed_links import held_back
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.removal import notices
@@ -90,5 +89,6 @@ async def _bring_back(directory: Directory, item: Item) -> None:
     if item.how is How.SPENT or await directory.get(name):
         name = conflict_name(name, tagged_hash("conflict", item.entry.name.encode()))
     await reopen(directory.session, directory.cap)  # If it was removed too, it comes back in its turn.
-    await notices.lift(directory.session, Entry.for_cap("", directory.cap, owned=True))
-    await Restoring(directory.session, item).put_back(directory, name)
+    is_in_trash = notices.is_removed(await directory.file.own_header())
+    with notices.refilling(directory.session, directory.cap) if is_in_trash else nullcontext():
+        await Restoring(directory.session, item).put_back(directory, name)

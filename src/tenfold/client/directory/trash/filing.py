@@ -19,6 +19,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
@@ -53,6 +54,7 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             session.chores.filed.add(directory)
             session.chores.progress += 1
 
+    await each(rows, partial(notices.after_removal, session, directory))
     are_spare = await each(rows, partial(_uncount_if_spare, session, directory))
     spare = {row.name for row, is_spare in zip(rows, are_spare, strict=True) if is_spare}
     have_left = await each(links := [row for row in rows if row.name in spare], partial(_has_left_trash, session))

@@ -80,7 +80,7 @@ def row_for(entry: Entry, label: Label, directory: WriteCap, own_us: int = 0) ->
     if not entry.counted:
         unused = WriteCap(tagged_hash("no-file", directory.body + key.encode()))
         entry = Entry.for_cap(key, unused).but(digest=entry.but(state=State.NAMED).pack(directory))
-    return entry.but(name=key, state=State.HELD, until_s=_until_s(label.removed_us, own_us))
+    return entry.but(name=key, state=State.HELD, is_reopening=False, until_s=_until_s(label.removed_us, own_us))
 
 
 def closing(entry: Entry, now_us: int, own_us: int, *, final: bool) -> Entry:

@@ -1,0 +1,77 @@
+"""What is in a trash takes no save, and what has its name does, however its removal or restore was interrupted."""
+
+import pytest
+
+from tenfold.client.directory.errors import InTrashError
+from tests.members.household import Household, at_each_step, cut_off
+
+TREE = "mkdir t/d", "put t/d/f first"
+REMOVALS = {"t/d/f": ["rm t/d/f"], "t": ["rm-r t"], "t/d": ["rm t/d/f", "rm t/d"]}
+
+
+async def takes_saves(home, cap):
+    grid = home.session(member="sam")
+    try:
+        await ((grid.path(cap) / "late").put(b"late") if cap.directory else grid.file(cap).replace(b"late"))
+    except InTrashError:
+        return False
+    finally:
+        await grid.chores.close()
+    return True
+
+
+async def check_notices_follow_names(home):
+    """After a writer has looked through the tree."""
+    named = await home.entries()
+    grid = home.session()
+    removed = [one.entry for one in await grid.path(home.top).trash()]
+    await grid.chores.close()
+    for entry in named.values():
+        assert await takes_saves(home, entry.cap), entry.name
+    for entry in removed:
+        if entry.kind.name == "FILE":
+            assert not await takes_saves(home, entry.cap), entry.name
+        for below in (await home.session().directory(entry.cap).entries()) if entry.cap.directory else ():
+            assert not await takes_saves(home, below.cap), below.name
+
+
+@pytest.mark.parametrize("removal", ["rm t/d/f", "rm-r t/d"])
+async def test_the_next_writer_finishes_a_killed_removal(removal):
+    async for home in cut_off(TREE, removal):
+        await check_notices_follow_names(home)
+
+
+@pytest.mark.parametrize("name", REMOVALS)
+async def test_the_next_writer_finishes_a_killed_restore(name):
+    async for home in cut_off([*TREE, *REMOVALS[name]], f"restore {name}"):
+        await check_notices_follow_names(home)
+
+
+@pytest.mark.parametrize("name", ["t/d/f", "t/d"])
+async def test_a_slow_remover_leaves_no_notice_on_what_has_been_restored(name):
+    async for home, *_ in at_each_step(TREE, f"rm-r {name}", lambda it: it.run(f"restore {name}")):
+        await check_notices_follow_names(home)
+
+
+async def test_a_slow_remover_of_a_tree_leaves_no_notice_on_a_file_that_has_been_restored_from_it():
+    async for home, *_ in at_each_step(TREE, "rm-r t", lambda it: it.run("restore t/d/f")):
+        await check_notices_follow_names(home)
+
+
+@pytest.mark.parametrize("removal", ["rm t/d/f", "rm-r t/d", "rm-r t"])
+async def test_a_slow_restore_opens_nothing_that_has_been_removed_again(removal):
+    async for home, *_ in at_each_step([*TREE, "rm-r t/d"], "restore t/d", lambda it: it.run(removal)):
+        await check_notices_follow_names(home)
+
+
+async def test_an_emptied_directory_takes_no_name_while_a_killed_restore_leaves_it_in_the_trash():
+    async for home in cut_off([*TREE, "alias d t/d", *REMOVALS["t/d"]], "restore t/d"):
+        if not await home.run("put d:new late", member="sam"):
+            assert (await home.files())["t/d/new"] == "late"
+
+
+async def test_a_file_whose_hard_links_all_go_with_one_tree_takes_no_save():
+    home = await Household.make(*TREE, "ln t/d/f t/g", "put t/other text", "ln t/other outside")
+    entries = await home.entries()
+    await home.do("rm-r t")
+    assert [await takes_saves(home, entries[name].cap) for name in ("t/g", "outside")] == [False, True]
