@@ -19,12 +19,11 @@ from tests.members.household import Household, at_each_step, cut_off
 OLD = "the-old-text"
 LINKED = ["mkdir d", "mkdir e", f"put d/f {OLD}", "ln d/f e/g"]
 REMOVED = [*LINKED, "rm e/g"]
+INSIDE = ["mkdir d", f"put d/f {OLD}", "ln d/f d/h", "rm d/h"]
 LARGE = ["mkdir d", "mkdir e", "fill d/f 3000000", "ln d/f e/g"]
 ENDINGS = [
     ["put d/new new", "mv-f d/new d/f"],
     ["put new new", "mv-f new d/f"],
-    ["unshare d/f"],
-    ["unshare d"],
     ["final d/f"],
     ["final d"],
     ["rm d/f", "empty d"],
@@ -98,7 +97,7 @@ async def test_a_row_that_was_never_filed_frees_its_copy():
         assert not holding(home)
 
 
-@pytest.mark.parametrize("ending", ["save d/f new", "final d/f", "unshare d"])
+@pytest.mark.parametrize("ending", ["save d/f new", "final d/f"])
 @pytest.mark.parametrize("ends_first", [False, True])
 async def test_wherever_its_restore_is_cut_off(ending, ends_first):
     async for home in cut_off(REMOVED + [ending] * ends_first, "restore e/g"):
@@ -152,11 +151,10 @@ async def test_whoever_takes_caps_back_is_told_that_a_copy_stays(ending, caplog)
     assert ("a copy of 'f' stays" in caplog.text) == ("mv-f" not in ending[-1])
 
 
-@pytest.mark.parametrize("killed", ["mv-f new d/f", "unshare d/f"])
-@pytest.mark.parametrize("then", ["final d/f", "unshare d/f", "save d/f newest"])
-async def test_it_gets_what_was_saved_after_an_ending_that_died(killed, then, caplog):
+@pytest.mark.parametrize("then", ["final d/f", "save d/f newest"])
+async def test_it_gets_what_was_saved_after_an_ending_that_died(then, caplog):
     edited = 0
-    async for home in cut_off([*REMOVED, "put new new"], killed):
+    async for home in cut_off([*REMOVED, "put new new"], "mv-f new d/f"):
         entry = await (home.session().path(home.top.read_cap()) / "d/f").entry()
         if (
             entry.register
@@ -196,8 +194,36 @@ async def test_the_register_forgets_names_that_have_left_the_trash():
 
 
 async def test_one_in_an_unshared_tree_outlasts_the_new_file_too():
-    home = await Household.make(*REMOVED, "ln d/f d/h", "rm d/h", "unshare d", "final d/f", "restore d/h")
+    home = await Household.make(*INSIDE, "unshare d", "rm d/f", "restore d/h")
     assert await home.files() == {"d/h": OLD}
+
+
+@pytest.mark.parametrize("top", ["d", "d/f"])
+async def test_one_outside_holds_back_the_unsharing_of_its_file_as_a_name_does(top):
+    home = await Household.make(*REMOVED)
+    cap = await home.cap("d/f")
+    assert "a trash that you cannot reach" in str(await home.run(f"unshare {top}"))
+    assert holding(home) == {cap.index}
+    await home.do("empty e", f"unshare {top}")
+    assert (await home.shown(cap), len(holding(home))) == (None, 1)
+
+
+@pytest.mark.parametrize("ended", [[], ["save d/f new"]], ids=["lives", "has ended"])
+async def test_one_inside_gets_a_fresh_key_wherever_the_unsharing_is_cut_off(ended):
+    async for home in cut_off([*INSIDE, *ended], "unshare d"):
+        before = holding(home)
+        home.world.now_s += 3600
+        await home.do("unshare d", "restore d/h")
+        assert (await home.files())["d/h"] == OLD and (await home.cap("d/h")).index not in before
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(("first", "command"), [(LINKED, "rm e/g"), (REMOVED, "restore e/g")], ids=["rm", "restore"])
+async def test_its_content_stays_if_it_comes_or_goes_during_an_unsharing(order, first, command):
+    one, other = [command, "unshare d"][::order]
+    async for home, *errors in at_each_step(first, one, lambda it: it.run(other)):
+        assert errors[::order][1] and not errors[::order][0]
+        await check_restored(home)
 
 
 async def test_nothing_is_copied_while_the_file_lives():
@@ -208,10 +234,10 @@ async def test_nothing_is_copied_while_the_file_lives():
 
 
 async def test_the_restored_file_has_a_key_that_the_other_names_writers_cannot_work_out():
-    home = await Household.make(*REMOVED, "unshare d")
+    home = await Household.make(*REMOVED, "final d")
     before = holding(home)
     await home.do("restore e/g")
-    assert (await home.cap("e/g")).index not in before and len(holding(home)) == 2
+    assert (await home.cap("e/g")).index not in before and len(holding(home)) == 1
 
 
 async def test_the_copy_expires_with_its_entry():
@@ -264,11 +290,10 @@ class TestAFullQuota:
         await home.do("rm e/g", "final d/f")
         await check_restored(home)
 
-    @pytest.mark.parametrize(("ending", "room"), [("mv-f new d/f", 100_000), ("unshare d/f", 4_000_000)])
-    async def test_no_trash_gives_way_because_of_a_copy(self, ending, room):
+    async def test_no_trash_gives_way_because_of_a_copy(self):
         home = await self.full("fill junk 3500000", "rm junk", *LARGE, "rm e/g", "put new new")
-        home.world.quotas["ann"] += room
-        await self.check_refused(home, ending)
+        home.world.quotas["ann"] += 100_000
+        await self.check_refused(home, "mv-f new d/f")
         await home.do("restore junk")
         sizes = {name: len(text) for name, text in (await home.files()).items()}
         assert sizes == {"junk": 3_500_000, "d/f": 3_000_000, "e/g": 3_000_000, "new": 3}
@@ -282,7 +307,7 @@ class TestAFullQuota:
         await home.do("restore e/g")
         assert (await home.files())["e/g"] == await home.shown(cap) == content
 
-    @pytest.mark.parametrize("ending", [one for one in ENDINGS if one != ["unshare d"]], ids=lambda one: one[-1])
+    @each_ending
     @pytest.mark.parametrize("member", ["ann", "sam"])
     async def test_without_room_for_a_copy_nothing_ends(self, ending, member):
         home = await Household.make(*LARGE, "rm e/g")
@@ -304,8 +329,6 @@ class TestAFullQuota:
         first = [*LARGE[:2], "fill d/f 600000", "ln d/f e/g", "rm e/g", *ending[:-1]]
         async for home, *_ in at_each_step(first, ending[-1], meanwhile):
             home.world.quotas.clear()
-            if "unshare" in ending[-1] and not await home.trash():
-                continue  # The entry has given way to the file's own upload, as any may to a save.
             await home.do("restore e/g")
             assert len((await home.files())["e/g"]) == 600_000
 
@@ -338,12 +361,11 @@ class TestAFullQuota:
         await home.do("final d/f")
         assert home.world.used_bytes("ann") < 200_000
 
-    async def test_an_unsharing_leaves_only_that_file(self):
+    async def test_an_unsharing_needs_no_room_for_a_further_copy(self):
         home = await self.full(*LARGE[:-1], "ln d/f d/g", "rm d/g", "put d/small text")
         home.world.quotas["ann"] += 4_000_000
         small = await home.cap("d/small")
-        assert "'f' is not unshared" in str(await home.run("unshare d"))
-        await home.do("restore d/g")
+        await home.do("unshare d", "restore d/g")
         assert (await home.shown(small), len((await home.files())["d/g"])) == (None, 3_000_000)
 
     async def test_emptying_the_trash_of_both_names_needs_no_copy(self, caplog):

@@ -3,6 +3,8 @@
 import pytest
 
 from tenfold.client.directory.errors import InTrashError
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.errors import DeletedError
 from tests.members.household import Household, at_each_step, cut_off
 
 TREE = "mkdir t/d", "put t/d/f first"
@@ -13,7 +15,7 @@ async def takes_saves(home, cap):
     grid = home.session(member="sam")
     try:
         await ((grid.path(cap) / "late").put(b"late") if cap.directory else grid.file(cap).replace(b"late"))
-    except InTrashError:
+    except (InTrashError, DeletedError):
         return False
     finally:
         await grid.chores.close()
@@ -24,15 +26,13 @@ async def check_notices_follow_names(home):
     """After a writer has looked through the tree."""
     named = await home.entries()
     grid = home.session()
-    removed = [one.entry for one in await grid.path(home.top).trash()]
+    await grid.path(home.top).trash()
+    removed = [item.entry for item in (await Walk(grid).through([Place.of(home.top)])).items if item.removed_us]
     await grid.chores.close()
     for entry in named.values():
         assert await takes_saves(home, entry.cap), entry.name
     for entry in removed:
-        if entry.kind.name == "FILE":
-            assert not await takes_saves(home, entry.cap), entry.name
-        for below in (await home.session().directory(entry.cap).entries()) if entry.cap.directory else ():
-            assert not await takes_saves(home, below.cap), below.name
+        assert not await takes_saves(home, entry.cap), entry.name
 
 
 @pytest.mark.parametrize("removal", ["rm t/d/f", "rm-r t/d"])

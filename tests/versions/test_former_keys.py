@@ -8,12 +8,11 @@ from unittest import mock
 import pytest
 
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.renames import pointers
 from tenfold.client.directory.stored.btree import scan
 from tenfold.client.history import former_keys
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, DeletedError, RefusedError
 from tenfold.protocol.file.keeping import DAY_S
 from tests.versions.helpers import contents, moment, on_device, settled, texts, tree
 from tests.versions.test_by_name import save
@@ -152,25 +151,37 @@ async def test_nor_into_a_file_that_a_shares_writer_passes_off_as_a_copy(world, 
     assert (await bait.read(), (await texts(root))["pay"]) == (b"bait", b"pay")
 
 
-ERASED = pytest.mark.xfail(
-    strict=True, raises=NoSuchEntryError, reason="the copy's key follows from the file's old one"
-)
-
-
-@pytest.mark.parametrize("erases", [False, pytest.param(True, marks=ERASED)])
 @on_device()
-async def test_a_removed_link_comes_back_whatever_a_shut_out_writer_does_to_its_copy(world, grid, erases):
+async def test_a_removed_link_gets_back_the_recorded_content_of_a_copy_that_was_overwritten(world, grid):
     root, other = (top := await tree(grid, "d/f")) / "d", top / "e"
     await other.mkdir()
     entry = await (other / "g").link(root / "f")
     await (other / "g").remove()
     (copy,), colleague = await Register(grid, entry).copies(), world.device()
-    await colleague.run((colleague.grid.path(await root.cap()) / "f").unshare())
+    await colleague.run((colleague.grid.path(await root.cap()) / "f").remove(final=True))
     await grid.file(copy).replace(b"forged")
-    if erases:
-        await grid.file(copy).forget_history()
     await (other / "g").restore()
     assert await texts(other) == {"g": b"d/f"}
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+@on_device()
+async def test_no_old_key_opens_or_spoils_a_removed_link_in_a_tree_that_is_unshared(world, grid, has_copy):
+    root = await tree(grid, "d/f") / "d"
+    entry = await (root / "g").link(root / "f")
+    await (root / "g").remove()
+    old_caps = [entry.cap, *await Register(grid, entry).copies()]
+    if has_copy:
+        await (root / "new").create(b"new")
+        await (root / "new").rename(root / "f")
+    await root.unshare()
+    for cap in old_caps:
+        with pytest.raises(DeletedError):
+            await grid.file(cap).read()
+        with pytest.raises(DeletedError):
+            await grid.file(cap).replace(b"forged")
+    await (root / "g").restore()
+    assert await texts(root) == {"f": b"new" if has_copy else b"d/f", "g": b"d/f"}
 
 
 async def move_unnoted(path, target, leaves_share=None):

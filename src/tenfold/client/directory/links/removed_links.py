@@ -4,10 +4,11 @@
 |---|---|
 | Is deleted along with it | Ends |
 | Stays behind, in a trash that the member can reach | Stays. The refusal names the link, which they can empty |
-| Is out of their reach, or in the tree that they unshare | Ends if there is room for a copy, and otherwise stays |
+| Is out of their reach | Is not unshared. It is deleted if there is room for a copy, and otherwise stays |
 
-A colleague's private trash must not keep a member from taking caps back, hence the last row. See `link_copies.py`,
-which also keeps the content of a link that is removed just after a check.
+To an unsharing a removed link is a name like any other, since a copy would be open to those who are to be shut out.
+So the links in the tree are counted again first (`returning.py`), and move with it. `link_copies.py` makes the copies,
+also for a link that is removed just after a check.
 
 A register does not say where its names are, so a file that has removed links costs a search of the member's trees.
 """
@@ -41,10 +42,14 @@ _UNCOUNTED = -1
 
 
 class RemovedLinkError(RefusedError):
-    def __init__(self, file: Item, links: list[Item], ending: Ending) -> None:
+    def __init__(self, path: str, links: list[Item], ending: Ending) -> None:
+        """Without `links`, they are out of the member's reach."""
         super().__init__(
-            f"{file.path!r} is not {ending.value}, since it has a hard link in the trash: {_listed(links)}; run"
+            f"{path!r} is not {ending.value}, since it has a hard link in the trash: {_listed(links)}; run"
             " 'tenfold trash empty' on a directory above that link, or restore it and use 'tenfold rm --final'"
+            if links
+            else f"{path!r} is not {ending.value}, since it has a hard link in a trash that you cannot reach; have that"
+            " emptied, or copy the file and then delete it by its cap"
         )
 
 
@@ -69,7 +74,7 @@ async def check_final(session: Session, going: list[Item]) -> None:
     for refusal in (await refusals(session, going, Ending.DELETED)).values():
         raise refusal
     for file, links in (await _counted_only_in_trashes(session, going)).items():
-        raise RemovedLinkError(file, links, Ending.DELETED)
+        raise RemovedLinkError(file.path, links, Ending.DELETED)
 
 
 async def held_back(session: Session, walk: Walk, entries: list[Item]) -> dict[Item, RefusedError]:
@@ -119,29 +124,29 @@ async def refusals(session: Session, going: list[Item], ending: Ending) -> Refus
     tokens, inside = _tokens(going), {_copy_cap(session, item.entry) for item in going}
     ended: dict[Item, tuple[Header, set[Cap | None]]] = {}
     await each({item.entry.cap: item for item in _linked(going)}.values(), ask)
-    outside = {cap for _, links in ended.values() for cap in links} - inside
-    in_reach = {_copy_cap(session, item.entry): item for item in await session.trash.removed()} if outside else {}
+    in_reach = {_copy_cap(session, item.entry): item for item in await session.trash.removed()} if ended else {}
     refused: Refusals = {}
     copied: list[tuple[Item, Header, int]] = []
     for file, (header, links) in sorted(ended.items(), key=lambda one: (one[1][0].size, one[0].path)):
-        if found := [in_reach[cap] for cap in links & outside if cap in in_reach]:
-            refused[file.entry.cap] = RemovedLinkError(file, found, ending)
+        found = [in_reach[cap] for cap in links if cap in in_reach]
+        if found or ending is Ending.UNSHARED:
+            refused[file.entry.cap] = RemovedLinkError(file.path, found, ending)
         else:
             copied.append((file, header, len(links)))
-    return refused | await _without_room(session, copied, ending)
+    return refused | await _without_room(session, copied)
 
 
-async def _without_room(session: Session, copied: list[tuple[Item, Header, int]], ending: Ending) -> Refusals:
-    """Each file comes with its number of copies. Trash would give way to an unsharing's own, so that must fit too."""
+async def _without_room(session: Session, copied: list[tuple[Item, Header, int]]) -> Refusals:
+    """For files that are to be deleted. Each comes with its number of copies."""
     refused: Refusals = {}
     with suppress(TenfoldError):  # The servers judge each copy anyway.
         free_bytes = await session.free_bytes() if copied else 0
         for file, header, count in copied:
             size = charge_for(header)
-            is_repaid = ending is Ending.DELETED and is_own(session, header) and size <= MOST_OWED_BYTES
+            is_repaid = is_own(session, header) and size <= MOST_OWED_BYTES
             kept_bytes = (count - is_repaid) * size
-            if kept_bytes + size * (ending is Ending.UNSHARED) > free_bytes:
-                refused[file.entry.cap] = NoRoomError(file.path, ending)
+            if kept_bytes > free_bytes:
+                refused[file.entry.cap] = NoRoomError(file.path, Ending.DELETED)
             else:
                 free_bytes -= kept_bytes
     return refused

@@ -108,6 +108,13 @@ class NoTraceError(BygoneError):
         super().__init__(f"the directory {'/'.join(place.names) or '.'!r}", command)
 
 
+async def look(session: Session, item: Item) -> Entry | None:
+    """What is stored under the item's key by now."""
+    with suppress(NotFoundError):
+        return (await Table(session, item.holder).get_each([item.entry.name]))[0][0]
+    return None
+
+
 async def listing(
     session: Session, cap: WriteCap | None, *, trash_of: WriteCap | None = None, place: Place | None = None
 ) -> Listing:

@@ -34,8 +34,8 @@ from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishi
 from tenfold.client.directory.lease import bar_copy
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.links import removed_links
-from tenfold.client.directory.links.link_copies import Ending, LinkCopies
+from tenfold.client.directory.links import removed_links, returning
+from tenfold.client.directory.links.link_copies import Ending
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.removing import Removal, lease_cap
@@ -174,6 +174,8 @@ class Unsharing:
             if not self._choice:
                 await outward_links.refuse_any(self._session, cap, walk)
             await _count_removed(self._session, walk)
+            if await _count_removed_links(self._session, cap, walk):
+                walk = await Walk(self._session).through([Place.of(cap)])
             going = [*(removed_links.item_for(*name) for name in top), *walk.items]
             await removed_links.settle(self._session, going)
             self._refused = await removed_links.refusals(self._session, going, Ending.UNSHARED)
@@ -290,7 +292,7 @@ class Unsharing:
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
             former = [*former, *_caps(names)]
         except RefusedError as refusal:
-            if not refusal.reason:
+            if not (refusal.reason or isinstance(refusal, removed_links.RemovedLinkError)):
                 raise
             await _call_off_each(names)  # A repeat would fare no better, and the file could never be moved.
             self._refusal = refusal  # Smaller files may fit.
@@ -399,7 +401,6 @@ class _Copy:
         self._old = session.file(self._entry.write_cap)
         self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
         self._cap = new
-        self._link_copies = LinkCopies(session, self._entry, Ending.UNSHARED)
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
@@ -408,7 +409,6 @@ class _Copy:
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
-        await self._link_copies.make()
         await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
         with preparing():
             await self._new.create(b"", None, new_key=False)
@@ -426,12 +426,13 @@ class _Copy:
     async def _check_names(self) -> None:
         if self._entry.register and {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
             raise NoSuchEntryError
+        if self._entry.register and await Register(self._session, self._entry).removed_links():
+            raise removed_links.RemovedLinkError(self._entry.name, [], Ending.UNSHARED)
 
     async def _close(self, draft: Draft) -> bytes:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
         await self._check_names()
-        await self._link_copies.make(draft.snapshot)
         if self._entry.register:
             confirmed = await Register(self._session, self._entry).confirmed()
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names), confirmed)
@@ -491,6 +492,23 @@ async def _count_removed(session: Session, walk: Walk) -> None:
             await Table(session, item.holder).edit(partial(Rows.swap, key=item.entry.name, change=uncounted))
         elif item.entry.token not in tokens:
             await register.count_again()
+
+
+async def _count_removed_links(session: Session, top: WriteCap, walk: Walk) -> bool:
+    """Those in the tree's trashes must get fresh keys too, and so must their copies. Returns whether there were any."""
+
+    def without_copy(now: Entry | None) -> Entry | None:
+        return now.but(copy_key=b"") if now and now.counted else now
+
+    inside, has_found = outward_links.indexes_inside(top, walk), False
+    for item in walk.items:
+        if item.row or not ((copy := item.entry.link_copy) and item.entry.cap):
+            continue
+        if item.entry.cap.index in inside or await presence(session.file(copy.write_cap)) is Presence.EXISTS:
+            has_found = True
+            await returning.give_file(session, item)
+            await Table(session, item.holder).edit(partial(Rows.swap, key=item.entry.name, change=without_copy))
+    return has_found
 
 
 async def _note_unsharing(names: list[Name], cap: Cap, *, is_unsharing: bool) -> None:
