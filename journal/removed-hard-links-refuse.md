@@ -63,3 +63,19 @@ A link that has got a copy comes back as a file of its own.
 
 A review proposed drawing the copy's key at random. That was not built: whoever ends the file must learn the key without reaching the link's trash, so it would have to be in the register, which the writers who are shut out have read too.
 A cure needs the ender to draw the key, seal it to a public key of the link, and publish that in a final deletion. `test_known_limits.py` shows a forged copy being restored.
+
+## Later: to an unsharing, a removed link is a name
+
+The copy's key follows from the file's old one. So those whom `unshare` had just shut out could read the copy, overwrite it and erase its history, and the link was then lost.
+
+| Option | Verdict |
+|---|---|
+| Count every link in a trash, and delete the copies | About 400 lines would go, but only once no link of 0.7.0 is left in any trash. For 30 days after `ln a b; rm a`, the cap of `b` would not follow an editor's save, and would show old text. It also protects nothing more: the counted file keeps its keys, so the same writers can destroy it |
+| A key for the copy that only the link's directory can work out, by a public key in the register | The entry could no longer delete its copy before that is made, which is what keeps copies from being stranded. The content would still outlast `unshare` |
+| **Count it only when caps are taken back** | Chosen |
+
+A link in the unshared tree is now counted again first, or is given its copy as a file of its own, and so gets a fresh key with everything else.
+One outside the tree keeps its file from being unshared, as a link that is in use does. Nobody is then told that writers are shut out who are not.
+So that a colleague's trash cannot block that for ever, `--links copy` makes the copy as before, and the refusal says what that means.
+
+After a rename over the file, or its deletion, the copy is still open to whoever could write the file. That holds for any hard link, removed or not.

@@ -3,7 +3,7 @@
 **The problem.** Caps went on working in the trash, and a save there only made the entry come back after 30 days. So a colleague's upload into a removed share was listed as saved, and was gone once the owner emptied the trash.
 A synced folder likewise called an edit saved that went through a link to a single removed file. Only directories whose own cap had been handed out got a notice, and only synced folders read it.
 
-**The decision.** A removal posts the notice on everything that a handed-out cap leads to, and the one place through which all edits go refuses them (`client/write/removed.py`). No front end has a check of its own.
+**The first decision,** which [a later one](notices-follow-the-name.md) has widened. A removal posts the notice on everything that a handed-out cap leads to, and the one place through which all edits go refuses them (`client/write/removed.py`). No front end has a check of its own.
 
 | Option | Why not |
 |---|---|

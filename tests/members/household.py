@@ -55,7 +55,7 @@ class Household:
             "restore": path.restore,
             "list": path.trash,
             "empty": path.empty_trash,
-            "unshare": path.unshare,
+            "unshare": lambda: path.unshare(links=other or None),
             "alias": alias,
             "unalias": lambda: grid.aliases.remove(name),
         }[verb]()

@@ -24,6 +24,7 @@ LARGE = ["mkdir d", "mkdir e", "fill d/f 3000000", "ln d/f e/g"]
 ENDINGS = [
     ["put d/new new", "mv-f d/new d/f"],
     ["put new new", "mv-f new d/f"],
+    ["unshare d/f copy"],
     ["final d/f"],
     ["final d"],
     ["rm d/f", "empty d"],
@@ -97,7 +98,7 @@ async def test_a_row_that_was_never_filed_frees_its_copy():
         assert not holding(home)
 
 
-@pytest.mark.parametrize("ending", ["save d/f new", "final d/f"])
+@pytest.mark.parametrize("ending", ["save d/f new", "final d/f", "unshare d copy"])
 @pytest.mark.parametrize("ends_first", [False, True])
 async def test_wherever_its_restore_is_cut_off(ending, ends_first):
     async for home in cut_off(REMOVED + [ending] * ends_first, "restore e/g"):
@@ -151,10 +152,11 @@ async def test_whoever_takes_caps_back_is_told_that_a_copy_stays(ending, caplog)
     assert ("a copy of 'f' stays" in caplog.text) == ("mv-f" not in ending[-1])
 
 
-@pytest.mark.parametrize("then", ["final d/f", "save d/f newest"])
-async def test_it_gets_what_was_saved_after_an_ending_that_died(then, caplog):
+@pytest.mark.parametrize("then", ["final d/f", "unshare d/f copy", "save d/f newest"])
+@pytest.mark.parametrize("killed", ["mv-f new d/f", "unshare d/f copy"])
+async def test_it_gets_what_was_saved_after_an_ending_that_died(killed, then, caplog):
     edited = 0
-    async for home in cut_off([*REMOVED, "put new new"], "mv-f new d/f"):
+    async for home in cut_off([*REMOVED, "put new new"], killed):
         entry = await (home.session().path(home.top.read_cap()) / "d/f").entry()
         if (
             entry.register
@@ -290,10 +292,11 @@ class TestAFullQuota:
         await home.do("rm e/g", "final d/f")
         await check_restored(home)
 
-    async def test_no_trash_gives_way_because_of_a_copy(self):
+    @pytest.mark.parametrize(("ending", "room"), [("mv-f new d/f", 100_000), ("unshare d/f copy", 4_000_000)])
+    async def test_no_trash_gives_way_because_of_a_copy(self, ending, room):
         home = await self.full("fill junk 3500000", "rm junk", *LARGE, "rm e/g", "put new new")
-        home.world.quotas["ann"] += 100_000
-        await self.check_refused(home, "mv-f new d/f")
+        home.world.quotas["ann"] += room
+        await self.check_refused(home, ending)
         await home.do("restore junk")
         sizes = {name: len(text) for name, text in (await home.files()).items()}
         assert sizes == {"junk": 3_500_000, "d/f": 3_000_000, "e/g": 3_000_000, "new": 3}
@@ -329,6 +332,8 @@ class TestAFullQuota:
         first = [*LARGE[:2], "fill d/f 600000", "ln d/f e/g", "rm e/g", *ending[:-1]]
         async for home, *_ in at_each_step(first, ending[-1], meanwhile):
             home.world.quotas.clear()
+            if "unshare" in ending[-1] and not await home.trash():
+                continue  # The entry has given way to the file's own upload, as any may to a save.
             await home.do("restore e/g")
             assert len((await home.files())["e/g"]) == 600_000
 

@@ -82,7 +82,8 @@ async def test_both_names_expire_together():
 
 
 @pytest.mark.usefixtures("plain_moves")
-async def test_a_link_in_a_colleagues_private_trash_does_not_keep_the_caps_alive():
+@pytest.mark.parametrize("ending", ["final f", "unshare f copy"])
+async def test_a_link_in_a_colleagues_private_trash_does_not_keep_the_caps_alive(ending):
     home = await Household.make(f"put f {OLD}")
     cap, sam = await home.cap("f"), home.session(member="sam", secret=b"sam's")
     link = sam.path(await sam.new_directory()) / "g"
@@ -91,7 +92,7 @@ async def test_a_link_in_a_colleagues_private_trash_does_not_keep_the_caps_alive
     home.world.now_s += 3600
     await link.remove()
     await link.parent.trash()
-    await home.do("final f")
+    await home.do(ending)
     await link.restore()
     assert (await home.shown(cap), await home.shown(await link.cap())) == (None, OLD)
     await sam.chores.close()

@@ -1,7 +1,7 @@
 """Keeping the content of a removed hard link when its file ends.
 
 A hard link in the trash is not counted (`trash/filing.py`), so a save by renaming over the other name passes the caps
-on, and ends the file. So does a deletion that `removed_links.py` allows.
+on, and ends the file. So does an unsharing or a deletion that `removed_links.py` allows.
 **A file ends only once each of its removed names has a copy of its last content.**
 
 The save of the register that stops counting a name lists its token as removed. The copy's key follows from that token,
@@ -108,7 +108,7 @@ class LinkCopies:
                     await self._check_room(sum(not copies[cap] for cap in due), charge_for(header))
                 content = stack.enter_context(scratch_file(session.folder))
                 mtime_ns, stat = await (fetch(version) if version else file.look(fetch))
-                frees_room = is_own(session, header)
+                frees_room = is_own(session, header) and self._ending is not Ending.UNSHARED
                 for cap in due:
                     await self._make_one(cap, content, mtime_ns, stat.sequence, is_repaid=frees_room and cap == due[-1])
             if not self._has_told:

@@ -4,7 +4,7 @@
 |---|---|
 | Is deleted along with it | Ends |
 | Stays behind, in a trash that the member can reach | Stays. The refusal names the link, which they can empty |
-| Is out of their reach | Is not unshared. It is deleted if there is room for a copy, and otherwise stays |
+| Is out of their reach | Ends if there is room for a copy, and otherwise stays. An unsharing needs `--links copy` |
 
 To an unsharing a removed link is a name like any other, since a copy would be open to those who are to be shut out.
 So the links in the tree are counted again first (`returning.py`), and move with it. `link_copies.py` makes the copies,
@@ -49,7 +49,7 @@ class RemovedLinkError(RefusedError):
             " 'tenfold trash empty' on a directory above that link, or restore it and use 'tenfold rm --final'"
             if links
             else f"{path!r} is not {ending.value}, since it has a hard link in a trash that you cannot reach; have that"
-            " emptied, or copy the file and then delete it by its cap"
+            " emptied, or add '--links copy' to leave the link a copy that the file's old caps can open and spoil"
         )
 
 
@@ -109,7 +109,7 @@ async def settle(session: Session, going: list[Item]) -> None:
         await session.trash.settle_names(*(item.entry for item in going))
 
 
-async def refusals(session: Session, going: list[Item], ending: Ending) -> Refusals:
+async def refusals(session: Session, going: list[Item], ending: Ending, *, may_copy: bool = True) -> Refusals:
     """For the files that would end if all these names were deleted or unshared."""
 
     async def ask(file: Item) -> None:
@@ -129,24 +129,24 @@ async def refusals(session: Session, going: list[Item], ending: Ending) -> Refus
     copied: list[tuple[Item, Header, int]] = []
     for file, (header, links) in sorted(ended.items(), key=lambda one: (one[1][0].size, one[0].path)):
         found = [in_reach[cap] for cap in links if cap in in_reach]
-        if found or ending is Ending.UNSHARED:
+        if found or not may_copy:
             refused[file.entry.cap] = RemovedLinkError(file.path, found, ending)
         else:
             copied.append((file, header, len(links)))
-    return refused | await _without_room(session, copied)
+    return refused | await _without_room(session, copied, ending)
 
 
-async def _without_room(session: Session, copied: list[tuple[Item, Header, int]]) -> Refusals:
-    """For files that are to be deleted. Each comes with its number of copies."""
+async def _without_room(session: Session, copied: list[tuple[Item, Header, int]], ending: Ending) -> Refusals:
+    """Each file comes with its number of copies. Trash would give way to an unsharing's own, so that must fit too."""
     refused: Refusals = {}
     with suppress(TenfoldError):  # The servers judge each copy anyway.
         free_bytes = await session.free_bytes() if copied else 0
         for file, header, count in copied:
             size = charge_for(header)
-            is_repaid = is_own(session, header) and size <= MOST_OWED_BYTES
+            is_repaid = ending is Ending.DELETED and is_own(session, header) and size <= MOST_OWED_BYTES
             kept_bytes = (count - is_repaid) * size
-            if kept_bytes > free_bytes:
-                refused[file.entry.cap] = NoRoomError(file.path, Ending.DELETED)
+            if kept_bytes + size * (ending is Ending.UNSHARED) > free_bytes:
+                refused[file.entry.cap] = NoRoomError(file.path, ending)
             else:
                 free_bytes -= kept_bytes
     return refused

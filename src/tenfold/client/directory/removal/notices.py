@@ -111,14 +111,27 @@ def refilling(session: Session, directory: Cap) -> Iterator[None]:
 
 
 async def _follow(session: Session, holder: Cap, top: Entry, *, is_trashed: bool) -> None:
-    lifted = (
-        (TRASHED,) if is_trashed else (TRASHED, ENDING)
-    )  # Only one who has the name back knows that no freeing won.
+    """Only whoever has brought the name back knows that no freeing has won, and lifts that notice too."""
+    lifted = (TRASHED, ENDING) if top.is_reopening else (TRASHED,)
     for _ in range(_PASSES):
         await (_post(session, top) if is_trashed else _lift(session, top, *lifted))
         was_trashed, is_trashed = is_trashed, await _is_trashed(Table(session, holder), top)
         if is_trashed == was_trashed:
             return
+
+
+async def _follow_departed(session: Session, listed: dict[Cap, list[Entry]], *, were_trashed: bool) -> None:
+    """After a walk. What has left a directory since it was listed may have been given the wrong state."""
+
+    async def check(directory: Cap) -> None:
+        table = Table(session, directory)
+        with suppress(TenfoldError):
+            staying = {entry.cap for entry in (await table.listing()).entries}
+            for entry in listed[directory]:
+                if entry.counted and entry.cap not in staying and await _is_trashed(table, entry) != were_trashed:
+                    await _follow(session, directory, entry, is_trashed=not were_trashed)
+
+    await each([directory for directory, entries in listed.items() if entries], check)
 
 
 async def _is_trashed(holder: Table, top: Entry) -> bool:
@@ -175,15 +188,6 @@ async def _post(session: Session, top: Entry) -> None:
                 return listed[entry.write_cap]
         return []
 
-    async def lift_departed(directory: Cap) -> None:
-        """What has been moved or restored out of the tree meanwhile may have got its notice too late."""
-        table = Table(session, directory)
-        with suppress(TenfoldError):
-            staying = {entry.cap for entry in (await table.listing()).entries}
-            for entry in listed[directory]:
-                if entry.cap not in staying and not await _is_trashed(table, entry):
-                    await _lift(session, entry, TRASHED)
-
     async def add_notice(entry: Entry, draft: Draft) -> None:
         if not draft.snapshot or is_removed(header := draft.snapshot.header):
             raise _Needless
@@ -201,7 +205,7 @@ async def _post(session: Session, top: Entry) -> None:
         for entry in level:
             tokens[entry.cap].add(entry.token)
         level = [one for below in await each({one.cap: one for one in level}.values(), visit) for one in below]
-    await each([directory for directory, entries in listed.items() if entries], lift_departed)
+    await _follow_departed(session, listed, were_trashed=True)
 
 
 # ---- Lifting ----
@@ -225,10 +229,11 @@ async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
 
     async def children(directory: Cap) -> list[Entry]:
         with suppress(NotFoundError, BygoneError):
-            return (await Table(session, directory).listing()).entries
-        return []
+            listed[directory] = (await Table(session, directory).listing()).entries
+        return listed.get(directory, [])
 
     were_marked: list[Cap] = []
+    listed: dict[Cap, list[Entry]] = {}
     levels: list[dict[Cap, None]] = []
     entries, entered = [top], set[Cap]()
     while level := {one.cap: None for one in entries if one.cap and one.counted and one.cap not in entered}:
@@ -237,6 +242,8 @@ async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
         entries = [one for below in await each([cap for cap in level if cap.directory], children) for one in below]
     for level in reversed(levels):
         await each(level, lift_from)
+    if were_marked:
+        await _follow_departed(session, listed, were_trashed=False)
     return bool(were_marked)
 
 

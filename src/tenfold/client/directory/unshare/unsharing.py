@@ -35,7 +35,7 @@ from tenfold.client.directory.lease import bar_copy
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.links import removed_links, returning
-from tenfold.client.directory.links.link_copies import Ending
+from tenfold.client.directory.links.link_copies import Ending, LinkCopies
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.removing import Removal, lease_cap
@@ -155,6 +155,7 @@ class Unsharing:
         if choice not in (None, *get_args(Choice)):
             raise BadInputError(f"links must be 'keep' or 'copy', not {choice!r}")
         self._session, self._choice = session, choice
+        self._copies_links = choice == "copy"
         self._links = Relinking(session, aliases)
         self._seal = Seal(session.peers.host.random.randbytes(KEY_BYTES))
         self._met: dict[WriteCap, list[Name]] = {}
@@ -178,7 +179,9 @@ class Unsharing:
                 walk = await Walk(self._session).through([Place.of(cap)])
             going = [*(removed_links.item_for(*name) for name in top), *walk.items]
             await removed_links.settle(self._session, going)
-            self._refused = await removed_links.refusals(self._session, going, Ending.UNSHARED)
+            self._refused = await removed_links.refusals(
+                self._session, going, Ending.UNSHARED, may_copy=self._copies_links
+            )
             if cap.directory and await self._are_all(top):
                 await _note_unsharing(top, cap, is_unsharing=True)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
@@ -278,7 +281,7 @@ class Unsharing:
             former = [*former, *_caps(names)]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
-                times = await (copy := _Copy(self._session, names, new, seal)).take_over()
+                times = await (copy := _Copy(self._session, names, new, seal, self._copies_links)).take_over()
             hidden = [row for row in copy.rows if row.hidden]
             if shown := [row for row in copy.rows if row.cap and row.cap.index in self._fresh]:
                 self._refusal = ConflictError(f"the link {shown[0].name!r} has shown a new cap to the old ones")
@@ -395,12 +398,15 @@ class _Copy:
     it read the old file, so neither can put back older content.
     """
 
-    def __init__(self, session: Session, names: list[Name], new: WriteCap, seal: Seal | None) -> None:
+    def __init__(
+        self, session: Session, names: list[Name], new: WriteCap, seal: Seal | None, copies_links: bool
+    ) -> None:
         self._session, self._names, self._seal = session, names, seal
         self._entry = names[0].entry
         self._old = session.file(self._entry.write_cap)
         self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
         self._cap = new
+        self._link_copies = LinkCopies(session, self._entry, Ending.UNSHARED) if copies_links else None
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
@@ -409,6 +415,7 @@ class _Copy:
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
+        await self._see_to_removed_links()
         await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
         with preparing():
             await self._new.create(b"", None, new_key=False)
@@ -426,13 +433,18 @@ class _Copy:
     async def _check_names(self) -> None:
         if self._entry.register and {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
             raise NoSuchEntryError
-        if self._entry.register and await Register(self._session, self._entry).removed_links():
+
+    async def _see_to_removed_links(self, version: Snapshot | None = None) -> None:
+        if self._link_copies:
+            await self._link_copies.make(version)
+        elif self._entry.register and await Register(self._session, self._entry).removed_links():
             raise removed_links.RemovedLinkError(self._entry.name, [], Ending.UNSHARED)
 
     async def _close(self, draft: Draft) -> bytes:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
         await self._check_names()
+        await self._see_to_removed_links(draft.snapshot)
         if self._entry.register:
             confirmed = await Register(self._session, self._entry).confirmed()
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names), confirmed)
