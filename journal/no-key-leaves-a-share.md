@@ -60,3 +60,11 @@ Copying at every move would end that, and would make each move an upload. The co
   Former writers then never learn it. But an entry that leaves the trash could no longer delete its copy before it is made, which is what keeps copies from being stranded. So it needs a new rule in `model/link_copies.py`. Not built either.
   Under both, the link keeps the last content after `unshare`, since a restore needs it.
 - **`ln` and then `rm`** still takes a file's keys out of a share. So does `restore --at` of a file that was moved in since and has not changed. The restored entry counts as shared.
+
+## Later
+
+- **`restore --at`** now copies all that it takes out of a share, changed or not. Before, it copied only what was to get other content.
+- **A killed move** left its copy until `tidy`, so near the quota a repeat was refused. The hidden directory's name now follows from what is moved, and a repeat frees the earlier one first.
+- **A removed hard link** [counts as a name](removed-hard-links-refuse.md) when caps are taken back, and **`mv` on a mount** [removes only what it has copied](notices-follow-the-name.md).
+- **A cap opens a file that was renamed over its own and back.** This cannot be prevented. `mv -f wages notice; mv notice wages` makes the same calls as an editor's save of `notice` that is followed by a rename, where the cap must go on working.
+  Copying into the old file in place of a pointer would not help: the second rename then carries the old file, with its cap, to the name `wages`.

@@ -91,8 +91,8 @@ async def test_round_trips(world):
         "create with a time": 6,
         "rename": 2,
         "remove for good": 5,
-        "move": 14,
-        "remove": 7,
+        "move": 15,
+        "remove": 20,
     }
 
 
