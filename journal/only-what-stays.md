@@ -73,11 +73,11 @@ The cost is a file that stays unavailable, to writers too, while exactly three h
 `python -m model.fencing` tries every world. The old rule drops the edit at three faults, and the new one at four. With four, six fences and four holders of the rival's write come from a world in which the edit was shown,
 and from one in which the rival's was saved. So no rule with one round does better, and the choice goes to the save.
 
-| Tried on paper for the fourth fault | Why not |
+| Options for the fourth fault, none of them built | Why not |
 |---|---|
 | Build on the rival's write only if seven have no fence | It is safe with any three liars. But ten honest holders can split five to five, and the file is then unavailable for good |
-| A second round: a holder locks the edit once it has seen seven fences, readers need seven locks, and the rival needs seven without one | One liar and three holders that missed the fence leave six locks against four copies, which no later answer resolves. A lock that a new holder inherits is unsigned, so a liar can plant it. Both turn one dropped edit into a file that nobody can read or save |
-| The same with signed fences and a change of view | That is Byzantine agreement in full, with a leader among the holders. It should work, and is far larger than the rules that it would replace |
+| A second round: a holder locks the edit once it has seen seven fences, readers need seven locks, and four locks rule the rival out | Modelled in `model/locking.py`. It is safe in every world, but only if repair never takes the rival's version past a fence: otherwise 14 worlds drop a shown version. A race that leaves four to six fences then hides the file from read caps, with all ten up and honest. And the next save needs that very repair, since fenced holders lack its base. Letting it through under a later claim is a change of view |
+| The same with a change of view | That is Byzantine agreement in full, with a leader among the holders. It should work, and is far larger than the rules that it would replace |
 | Show only what has a notice, and pass the notice on | It needs no fences at all, now that a save returns only with seven notices. But a cut-off save would stay hidden, and appear days later with somebody else's |
 
 ## What is left

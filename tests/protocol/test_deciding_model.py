@@ -2,7 +2,7 @@
 
 import pytest
 
-from model import deciding, fencing
+from model import deciding, fencing, locking
 from model.deciding import Heard, answer_sets, may_pass_over, undecidable
 from tenfold.protocol.file.reading import Verdict
 from tests.protocol.test_reading import V1, V2, chosen
@@ -52,3 +52,8 @@ def test_the_search_finds_no_such_answers_if_a_save_took_nine_acknowledgements(m
 def test_one_round_of_fences_survives_three_faults_and_no_rule_survives_four():
     assert fencing.is_safe(fencing.rule, faults=3) and not fencing.is_safe(fencing.three_make_a_base, faults=3)
     assert (fencing.undecidable(faults=3), fencing.undecidable(faults=4)) == ([], [fencing.Heard(6, 4)])
+
+
+def test_a_second_round_is_safe_only_at_the_price_of_files_that_ten_honest_holders_cannot_show():
+    assert not locking.unsafe(repair_crosses_fences=False) and locking.unsafe(repair_crosses_fences=True)
+    assert locking.unreadable(repair_crosses_fences=False) == [4, 5, 6]
