@@ -140,7 +140,6 @@ async def test_rewrites_that_are_only_marked_as_unsharing_stay_under_the_ceiling
     assert await total(grid) <= CEILING * SLACK
 
 
-@known("a stand-in fetches more for two small earlier versions than the chunks in which they differ")
 @simulated(servers=16, group_bits=0, converges=False)
 async def test_six_stand_ins_each_fetch_a_file_with_small_earlier_versions_about_once(world):
     edited = await Edited.of(world, 32 * MIB)

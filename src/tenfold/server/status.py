@@ -134,6 +134,11 @@ class Reporter:
             traffic=self.traffic(),
             kept_bytes=store.archive.size,
             lacks_history=repair.lacks_history,
+            repair_files_left=repair.left.files,
+            repair_bytes_left=repair.left.share_bytes,
+            put_off_files=repair.put_off.files,
+            put_off_bytes=repair.put_off.share_bytes,
+            put_off_s=repair.put_off_s,
         )
         return access.described(status) if access else status
 

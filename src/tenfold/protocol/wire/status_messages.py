@@ -216,6 +216,14 @@ class Status(Message):
     """For each group, the prefix and the number of files that an unfinished save keeps from being read."""
     absent: tuple[Key, ...] = ()
     """The fellow holders that do not answer it. `silent_s` lacks those that have not done so since its start."""
+    repair_files_left: Count = 0
+    repair_bytes_left: Count = 0
+    """The shares that it lacks and is fetching. Their size is an estimate, from those that it has, or 0 without any."""
+    put_off_files: Count = 0
+    put_off_bytes: Count = 0
+    """Those that it does not fetch yet, since the servers that it stands in for may come back."""
+    put_off_s: Count = 0
+    """How long it is until the first of those waits ends."""
 
     @property
     def is_for_guest(self) -> bool:

@@ -401,11 +401,13 @@ class Rebuilder:
                 if not (lost := undo.lost()):
                     await kept.amend(entry, undo)
                 else:
-                    filled = await self._fetch(kept, source, None, lost)
+                    base = await self._whole_base(kept, entry, undo)
+                    filled = await self._fetch(kept, source, base, lost)
                     if (left := filled.lost()) - lost or (left and kept.has_unread(stored)):
                         return False
-                    # That leaves out the holes, and what lies beyond the end.
-                    rest = Undo({node: Tip(EMPTY) if tip.is_lost else tip for node, tip in undo.tips.items()})
+                    # That leaves out what the base has, or without one the holes and what lies beyond the end.
+                    tips = {node: tip for node, tip in undo.tips.items() if not (base and tip.is_lost)}
+                    rest = Undo({node: Tip(EMPTY) if tip.is_lost else tip for node, tip in tips.items()})
                     await kept.amend(entry, Undo(stacked([filled, rest]).tips, undo.windows | filled.windows))
                     if left:
                         return False
@@ -413,6 +415,18 @@ class Rebuilder:
             return not isinstance(error, FetchError | Refusal)
         shortfall.versions -= 1
         return True
+
+    async def _whole_base(self, kept: KeptList, entry: Entry, undo: Undo) -> Side | None:
+        """A version that came as a change lacks whole subtrees, of which its base may have nearly all.
+
+        None if a lost tip lies over rotten records, which would show again without it.
+        """
+        if any(tip.is_lost and undo.tip_over((node[0] + 1, node[1] >> 1)) for node, tip in undo.tips.items()):
+            return None
+        if (anchor := kept.anchor()) and anchor.header.id == entry.base and not anchor.missing:
+            return self._shares.side(anchor)
+        base = kept.find(entry.base)
+        return (await kept.view(base)).side if base and base in kept.whole() else None
 
     def _origin(self, header: Header, lists: VouchedLists, share: int, shortfall: Shortfall) -> _Origin:
         offer = lists.sources(header.id)

@@ -6,8 +6,9 @@ compared only with the files that this server has had for longer than a count ta
 
 import math
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from statistics import median_low
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,6 +21,13 @@ from tenfold.protocol.wire.compare_messages import Tally
 from tenfold.server.compare.feed import tally_of
 from tenfold.server.membership import Membership, Seat
 from tenfold.store.store import Store
+
+
+class Backlog(NamedTuple):
+    """The shares that this server lacks."""
+
+    files: int
+    share_bytes: int
 
 
 class Tallies:
@@ -39,6 +47,19 @@ class Tallies:
     def take(self, sender: bytes, tallies: list[Tally]) -> None:
         shared = {seat.group for seat in self._membership.seats() if sender in seat.view.everyone}
         self._tallies.setdefault(sender, {}).update((one.group, one) for one in tallies if one.group in shared)
+
+    def files_in(self, seat: Seat) -> int:
+        """A holder that is new to its group may have yet to hear of most files."""
+        told = [tally.files for key in seat.holders if (tally := self._tallies.get(key, {}).get(seat.group))]
+        own = tally_of(self._store, seat.group).files
+        return own if seat.witness or not told else max(own, median_low(told))
+
+    def backlog(self, seats: Iterable[Seat]) -> Backlog:
+        """The shares that it lacks are taken to be as large as those that it has."""
+        files = sum(max(0, self.files_in(seat) - tally_of(self._store, seat.group).current) for seat in seats)
+        stored_bytes = max(0, self._store.used_bytes - self._store.archive.size)
+        stored = tally_of(self._store, Group(0, 0)).current
+        return Backlog(files, stored and files * stored_bytes // stored)
 
     def files_by_shares(self, silent: Collection[bytes], heard: Collection[bytes] = ()) -> list[int]:
         """Of the groups in which this server is the first holder present, so that a grid's totals are plain sums.
