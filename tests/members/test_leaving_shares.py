@@ -1,6 +1,7 @@
 """No key leaves a share: a move out of one is a copy, and its original is closed and goes to the trash."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
@@ -198,3 +199,15 @@ async def test_a_restore_lifts_a_notice_that_was_left_on_a_name_in_use():
 @pytest.mark.parametrize("without", ["", *model.RULES])
 def test_a_move_out_needs_each_of_its_rules_and_no_more(without):
     assert bool(model.exhaust(without)[1]) == bool(without)
+
+
+async def test_an_edit_before_a_move_is_decided_is_in_the_copy_although_the_file_has_another_hard_link():
+    for steps in itertools.count(0, 3):
+        home = await Household.make("mkdir team/d", "put team/d/f f", "ln team/d/f team/stays", "alias team team")
+        async with home.asleep("mv team/d d", steps, secret=b"") as mover:
+            if not mover.slept:
+                break
+            error = await home.run("put team:d/f late", member="sam")
+        files = await home.files()
+        assert error or files.get("team/d/f", files.get("d/f")) == "late"
+        await home.do("put team:stays later", member="sam")

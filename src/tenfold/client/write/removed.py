@@ -35,15 +35,18 @@ Where a round trip is very short, so are the first pauses.
 """
 
 
-def moved_out_section(cap: WriteCap, verdict: WriteCap) -> bytes:
-    return _masked(verdict.body, cap)
+def moved_out_section(cap: WriteCap, verdict: WriteCap, *, lives_on: bool = False) -> bytes:
+    """A file that `lives_on` under another name takes edits again once the verdict is given."""
+    return _masked(verdict.body, cap) + b"\1" * lives_on
 
 
 async def is_moved_out(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host) -> bool:
     """If not, the draft loses the section of a move that has been called off."""
     section = draft.sections.get(Tag.MOVED_OUT, b"")
-    if len(section) == KEY_BYTES and await call_off(opener(WriteCap(_masked(section, cap.write_cap()))), host):
-        return True
+    if len(section) >= KEY_BYTES:
+        is_done = await call_off(opener(WriteCap(_masked(section[:KEY_BYTES], cap.write_cap()))), host)
+        if is_done and len(section) == KEY_BYTES:
+            return True
     draft.sections.pop(Tag.MOVED_OUT, None)
     return False
 

@@ -9,7 +9,7 @@ So one verdict gives the copy its name, takes the original to the trash and clos
 confirmed before is in the copy, and every later one is refused. Until the verdict nothing has changed, wherever the
 mover dies. No fresh key is ever written where a cap of the share could read it.
 
-A file that has a hard link outside the tree lives on under that name, so it is copied but not closed.
+A file that has a hard link outside the tree lives on under that name, so it is closed only until the verdict.
 `model/copying_out.py` checks these rules.
 """
 
@@ -267,7 +267,7 @@ class _Copy:
                 await directory.edit(partial(Rows.get, name=entry.name))
         return await directory.entries()
 
-    async def _close(self, entry: Entry, verdict: WriteCap) -> None:
+    async def _close(self, entry: Entry, verdict: WriteCap, *, lives_on: bool = False) -> None:
         async def close(draft: Draft) -> None:
             if draft.sections.get(Tag.MOVED_OUT) != section and await removed.is_moved_out(cap, draft, opener, host):
                 raise InTrashError
@@ -275,16 +275,17 @@ class _Copy:
             draft.sections[Tag.MOVED_OUT] = section
 
         cap, opener, host = entry.write_cap, self._session.file, self._session.peers.host
-        section = removed.moved_out_section(cap, verdict)
+        section = removed.moved_out_section(cap, verdict, lives_on=lives_on)
         await opener(cap).edit(close, itself=True)
 
     async def _close_hard_links(self, verdict: WriteCap) -> None:
         async def close(node: _Node) -> None:
             entry = node.original
             await doubt_name(self._session, entry, for_good=False)
-            if await self._has_all_names(entry):
-                await self._close(entry, verdict)
-                node.stat = self._seen[entry.cap] = await self._session.file(entry.write_cap).stat()
+            lives_on = not await self._has_all_names(entry)
+            await self._close(entry, verdict, lives_on=lives_on)
+            node.stat = self._seen[entry.cap] = await self._session.file(entry.write_cap).stat()
+            if not lives_on:
                 self._closed_links.append(entry)
 
         self._closed_links = []
