@@ -235,6 +235,10 @@ async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool] | 
         if is_deleted and (may_have_moved or await _with_living_list(grid, keys)):
             return None
         is_sure = is_deleted or not isinstance(error, UnavailableError)
+        if not is_sure:
+            with suppress(UnavailableError):  # Seven holders have just answered, so an outage would be over.
+                await directory.entries()
+                return None
         for version in [one for one in reversed(versions) if one.has_content]:
             try:
                 return await names.entries_in(version, version.time_us), is_sure
