@@ -1,0 +1,85 @@
+"""Telling within half a second that a group cannot save because holders are gone.
+
+Heartbeats take seven seconds, which is right while saves go through. When a device says that a save is held up, the
+group's servers each *call the roll*: they ask every councillor for an answer at once. Each then decides for itself.
+
+1. The call counts only once a majority of the council has answered. So a server that is cut off decides nothing.
+2. A server is *silent* when it has had twice as long as that majority took, or as it usually takes if that is longer,
+   and a margin. So when the caller is late, or the whole grid is slow, the others get more time in proportion.
+3. Silent holders are given up only if no save can succeed without them.
+
+A wrong verdict costs a change of holders, never a right answer. `model/roll_calls.py` checks these rules.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.view import View
+
+MARGIN_S = 0.2
+"""Enough to send a lost packet again."""
+FRESH_S = 1.0
+"""An answer, or a call that could not be delivered, serves every group's roll call for this long."""
+
+
+@dataclass
+class _Call:
+    asked_at: float
+    """When the first of the unanswered questions was asked."""
+    usual_s: float
+    took_s: float = math.inf
+    fresh_until: float = math.inf
+
+
+class RollCall:
+    """One server's, for all its groups."""
+
+    def __init__(self) -> None:
+        self._calls: dict[bytes, _Call] = {}
+
+    def due(self, keys: Iterable[bytes], now: float) -> list[bytes]:
+        """Those of them that must be asked."""
+        return [key for key in keys if key not in self._calls or now >= self._calls[key].fresh_until]
+
+    def note_question(self, key: bytes, usual_s: float, now: float) -> None:
+        """A silence goes on through questions that follow each other closely."""
+        last = self._calls.get(key)
+        goes_on = last and last.took_s == math.inf and now < last.fresh_until + FRESH_S
+        self._calls[key] = _Call(last.asked_at if last and goes_on else now, usual_s)
+
+    def note_answer(self, key: bytes, now: float) -> None:
+        """Any sign of life will do."""
+        if (call := self._calls.get(key)) and call.took_s == math.inf:
+            call.took_s, call.fresh_until = now - call.asked_at, now + FRESH_S
+
+    def note_failure(self, key: bytes, now: float) -> None:
+        if (call := self._calls.get(key)) and call.took_s == math.inf:
+            call.fresh_until = now + FRESH_S
+
+    def deadlines(self, view: View, now: float) -> dict[bytes, float]:
+        """For each of the group's servers that has not answered, when it will count as silent."""
+        calls = {key: call for key in view.everyone if (call := self._calls.get(key))}
+        calls = {key: call for key, call in calls.items() if now < call.fresh_until + FRESH_S}
+        majority_s = max(
+            sorted(calls[key].took_s if key in calls else math.inf for key in council.members)[
+                min(quorum.majority(council), len(council.members)) - 1
+            ]
+            for council in view.councils
+        )
+        return {
+            key: call.asked_at + 2 * max(majority_s, call.usual_s) + MARGIN_S
+            for key, call in calls.items()
+            if call.took_s == math.inf
+        }
+
+    def silent(self, view: View, now: float) -> set[bytes]:
+        return {key for key, deadline in self.deadlines(view, now).items() if now >= deadline}
+
+    def blockers(self, view: View, now: float) -> set[bytes]:
+        """The silent holders, if no save can succeed without them."""
+        silent = self.silent(view, now)
+        is_short = any(len({*council.members} - silent) < quorum.save_size(council) for council in view.councils)
+        return silent.intersection(view.servers) if is_short or len({*view.servers} - silent) < WRITE_QUORUM else set()
