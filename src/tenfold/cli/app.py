@@ -29,6 +29,7 @@ async def _app(arguments: argparse.Namespace) -> None:
                 logging.warning("no browser could be opened: %s", error)
 
     logging.basicConfig(format="tenfold: %(message)s")
+    system.share_one_heap()
     stop = asyncio.Event()
     system.on_stop_signals(stop.set)
     await serve(arguments.home, stop, announce)

@@ -30,8 +30,10 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
     async def run(arguments: argparse.Namespace) -> int | None:
         import logging
 
+        from tenfold.base.system import share_one_heap
         from tenfold.client.api.grid import connect
 
+        share_one_heap()
         logging.basicConfig(format="tenfold: %(message)s")
         with _stopping_cleanly():
             async with connect(arguments.home) as grid:

@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -22,6 +22,15 @@ _CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 now: Callable[[], float] = partial(time.clock_gettime, _CLOCK)
 """Seconds on a clock that never steps and that counts through suspension."""
+
+
+def share_one_heap() -> None:
+    """Before any thread starts. glibc would give each its own heap, which keeps as much as it has ever held."""
+    import ctypes
+
+    arena_max = -8
+    with suppress(AttributeError):  # Only glibc has this.
+        ctypes.CDLL(None).mallopt(arena_max, 1)
 
 
 def new_event_loop() -> asyncio.AbstractEventLoop:

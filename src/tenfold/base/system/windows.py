@@ -161,3 +161,7 @@ def _as_os_error(path: str | Path) -> Iterator[None]:
         yield
     except pywintypes.error as error:
         raise OSError(None, error.strerror, str(path), error.winerror) from None
+
+
+def share_one_heap() -> None:
+    pass

@@ -1,8 +1,6 @@
 """A mount from its start to its end."""
 
 import asyncio
-import contextlib
-import ctypes
 import errno
 import os
 import resource
@@ -19,8 +17,6 @@ from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.operations import Operations
 
-_M_ARENA_MAX = -8
-
 
 async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_ready: Callable[[], None]) -> None:
     """Returns after `stop` is set or someone unmounts, once all that programs have written is saved."""
@@ -31,8 +27,6 @@ async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_
     await grid.file(cap).stat()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # Each unsaved file takes one.
-    with contextlib.suppress(AttributeError):  # Only glibc has this. Each thread's arena would keep its own peak.
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 2)
     nodes = Nodes(grid, cap)
     with fusermount.mounted(mountpoint, read_only=not nodes.root.writable) as descriptor:
         channel = Channel(descriptor)
