@@ -15,6 +15,7 @@ from tenfold.client.api.joining import (
     fetch_roster,
     finish_joining,
     join,
+    mark_as_used,
     recovery_code,
 )
 from tenfold.client.api.rekeying import follow_aliases, is_exposed, note_former_key, take_caps_back
@@ -70,6 +71,7 @@ async def _join(arguments: argparse.Namespace) -> None:
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
         if not has_begun:
+            await mark_as_used(arguments.home)
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)

@@ -58,6 +58,7 @@ def _refuse_password(text: str) -> None:
 
 
 async def _webdav(arguments: argparse.Namespace) -> None:
+    from tenfold.base.system import share_one_heap
     from tenfold.client.api.blocking import connect_blocking
 
     try:
@@ -72,6 +73,7 @@ async def _webdav(arguments: argparse.Namespace) -> None:
         url = f"http{'s' * bool(arguments.certificate)}://{arguments.listen}/"
         print(f"Serving {url} to any user name with the password in {path}. Ctrl-C stops.", flush=True)
 
+    share_one_heap()
     with connect_blocking(arguments.home) as grid:
         path = arguments.password_file or arguments.home / PASSWORD_FILE
         password = read_password(path, make=not arguments.password_file)

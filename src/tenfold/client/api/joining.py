@@ -94,6 +94,13 @@ async def begin_as_member(home: Path, *, anew: bool = False) -> bool:
     return True
 
 
+async def mark_as_used(home: Path) -> None:
+    """In an outage, for a device that will not try again. The servers that are up then refuse a later joining."""
+    with suppress(TenfoldError):
+        async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
+            await grid.aliases.make(new_secret=True)
+
+
 async def _mark_invitation(grid: Grid, keys: Keys) -> bool:
     """Returns whether the marker is this device's."""
     file, mine = grid.file(_marker(keys)), tagged_hash("joining-claim", keys.secret)
