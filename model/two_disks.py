@@ -5,7 +5,8 @@ folder while the log is in it. A note says how many of the log's changes were on
 the notices that were not. The log and the notes are synced side by side, in any order.
 
 The power may fail at any instant. One of the two folders may then be lost, or go back to any earlier instant, which is
-also what a disk does that ignores syncs. The search finds every state, with one or two saves and a restart, and asks two things:
+also what a disk does that ignores syncs. The search finds every state, with one or two saves and a restart,
+and asks two things:
 
 - The holder has every notice that it has confirmed, with its version, or else it knows that it has forgotten something.
 - It never takes itself for forgetful after a mere power cut. Seven such mistakes would lose a group.

@@ -39,4 +39,4 @@ Without spare servers such disks still fail some saves, as data disks that are a
 have more than three such. See [the limits](../limits-of-seven-and-four.md).
 
 **Test.** `test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_three_that_missed_it` in `tests/simulation/test_open_limits.py`. It is an expected failure where both folders go back.
-The order of the syncs: `test_a_key_folder_shows_the_loss_of_any_notice_that_its_server_has_confirmed` in `tests/simulation/test_power_cuts.py`.
+The syncs have [since been put side by side](../one-sync-a-round.md), and `tests/simulation/test_two_disks.py` checks them.

@@ -7,7 +7,7 @@ import pytest
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file.danger import patience_s
 from tenfold.protocol.wire.repair_messages import Supply, Verify
-from tenfold.store.log import LOG_NAMES
+from tenfold.store.volume import LOG_NAMES
 from tests.repair.scripts import MIB, Traffic, head, record, repair, restored, rot
 from tests.repair.test_leaving import publish
 from tests.repair.test_stand_ins import ten_copies

@@ -3,6 +3,7 @@
 import errno
 import math
 from collections import Counter
+from copy import deepcopy
 
 SECTOR_BYTES = 512
 CAPACITY_BYTES = 1 << 40
@@ -78,6 +79,8 @@ class Drive:
 
     def __init__(self, rng):
         self.random = rng
+        self.device = self
+        """Another, if the server is to take the two for folders of one drive."""
         self.files = {}
         self.capacity_bytes = CAPACITY_BYTES
         self.latency_s = 0.001
@@ -111,6 +114,12 @@ class Drive:
 
     def snapshot(self):
         return {name: bytes(file.data) for name, file in self.files.items()}
+
+    def copy(self):
+        """As it is at this instant, with what has not been synced."""
+        twin = Drive(self.random)
+        twin.files, twin._listed = deepcopy((self.files, self._listed))
+        return twin
 
     def restore(self, snapshot):
         self.files = {name: File(data) for name, data in snapshot.items()}
@@ -258,6 +267,9 @@ class SimDisk:
 
     def free_bytes(self):
         return max(0, self._hardware.capacity_bytes - self._hardware.used_bytes())
+
+    def device(self):
+        return id(self._hardware.device)
 
     def random(self, length):
         return self._hardware.random.randbytes(length)

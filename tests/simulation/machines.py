@@ -14,7 +14,7 @@ from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.server.serving import rot
 from tenfold.store.errors import DamagedError, ForgottenError, StoreError
-from tenfold.store.store import Store
+from tenfold.store.store import KeyFolder, Store
 from tests.history.recorder import RecordedFile, Recorder, change_of, holding_of
 from tests.simulation.disk import CAPACITY_BYTES, Drive, SimDisk
 from tests.simulation.network import Machine
@@ -31,6 +31,8 @@ class SimServer(Machine):
         self.drive = Drive(random.Random(world.random.getrandbits(64)))
         self.key_drive = Drive(random.Random(self.key))
         """Where its keys are, which a lost or restored disk leaves alone."""
+        self.is_log_apart = False
+        """Whether its next start puts the log on the key drive."""
         self.server = None
         self.roster = None
         """The signed roster in its settings, which a lost disk does not take with it."""
@@ -133,15 +135,15 @@ class SimServer(Machine):
         while True:
             self.runs += 1
             self.disks += self.rotted
+            keys = SimDisk(self.key_drive, host.loop)
             try:
-                store = Store.open(SimDisk(self.drive, host.loop))
+                store = Store.open(SimDisk(self.drive, host.loop), keys=KeyFolder(keys, self.key, self.is_log_apart))
             except StoreError:
                 if self.drive.capacity_bytes == CAPACITY_BYTES:
                     raise
                 await asyncio.sleep(1)  # The process exits on a disk too full to start on, and is started again.
                 continue
             self._record(store)
-            keys = SimDisk(self.key_drive, host.loop)
             server = Server(host, self.identity, *self.roster, store, keys, self.address, self.bandwidth_bytes_s)
             if not self._founded:
                 await found(store)

@@ -7,10 +7,8 @@ import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.server.membership.key_notes import KeyNotes
 from tests.history.workload import LARGE_BYTES
 from tests.simulation.by_hand import Hand
-from tests.simulation.disk import SimDisk
 from tests.simulation.machines import outcome
 from tests.simulation.world import World, simulated
 
@@ -93,16 +91,3 @@ async def test_an_unsaved_version_whose_third_share_is_rotten_does_not_hide_the_
     no_repair.lift()
     world.calm()
     assert await (await world.device(timeout_s=40).open(file.cap)).read() == b"saved"
-
-
-@simulated(seeds=range(3), converges=False)
-async def test_a_key_folder_shows_the_loss_of_any_notice_that_its_server_has_confirmed(world):
-    file = await world.device().create(b"_")
-    await asyncio.sleep(10)
-    world.isolate(*world.servers[:3])
-    await file.append(b"A")
-    for server in world.servers[3:]:
-        noticed, _ = server.server.store.last_change(file.cap.index)
-        server.kill(power=True)
-        (notes := KeyNotes(SimDisk(server.key_drive, world.loop))).load()
-        assert notes.progress.files.changes >= noticed

@@ -221,11 +221,24 @@ async def test_saves_resume_after_every_key_folder_was_slow(world):
     await file.append(b"B")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a notice may wait for two syncs, and its writer 10 s")
 @simulated(converges=False)
 async def test_four_very_slow_key_folders_fail_no_save_on_a_grid_without_spare_servers(world):
     file, holders = await stored(world)
     assert not any(isinstance(one, TenfoldError) for one in await save_slowly(file, holders[:4], 10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a notice waits for the sync under way and for its own")
+@simulated(converges=False)
+async def test_four_very_slow_key_folders_fail_no_save_while_several_files_are_being_saved(world):
+    async def save(file, after_s):
+        await asyncio.sleep(after_s)
+        return [await outcome(file.append(b"A")) for _ in range(4)]
+
+    files = [(await stored(world))[0] for _ in range(6)]
+    for server in world.servers[:4]:
+        server.key_drive.sync_s = 8
+    outcomes = await asyncio.gather(*(save(file, after_s) for after_s, file in enumerate(files)))
+    assert not any(isinstance(one, TenfoldError) for own in outcomes for one in own)
 
 
 @simulated(converges=False)

@@ -5,7 +5,7 @@ import asyncio
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Write
 from tenfold.store import cells, frames
-from tenfold.store.log import LOG_NAMES
+from tenfold.store.volume import LOG_NAMES
 from tests.simulation.machines import outcome
 from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.world import simulated

@@ -10,7 +10,7 @@ from tenfold.protocol.file.summary import exists, is_current, summarize
 from tenfold.store import trees
 from tenfold.store.packs import OFFSET_BITS, joined
 from tenfold.store.rows import decode_row
-from tenfold.store.store import DiskFullError, Store
+from tenfold.store.store import DiskFullError, KeyFolder, Store
 from tests.simulation.disk import Drive, SimDisk
 from tests.simulation.loop import Loop, Scheduler
 from tests.store.model import MEMBER, ModelFile
@@ -30,11 +30,13 @@ class Machine:
         self.scheduler = scheduler
         self.random = random.Random(seed)
         self.drive = Drive(random.Random(seed))
+        self.key_drive = Drive(random.Random(seed))
         self.loop = self.store = None
 
-    async def start(self, capacity_bytes=None):
+    async def start(self, capacity_bytes=None, *, log_apart=False, server=b"ours", **options):
         async def open_store():
-            return Store.open(SimDisk(self.drive, self.loop), capacity_bytes)
+            keys = KeyFolder(SimDisk(self.key_drive, self.loop), server, log_apart)
+            return Store.open(SimDisk(self.drive, self.loop), capacity_bytes, keys, **options)
 
         self.loop = Loop(self.scheduler, "server")
         self.store = await self.loop.run(open_store())
@@ -49,6 +51,7 @@ class Machine:
     def cut_power(self):
         self.loop.kill()
         self.drive.lose_power()
+        self.key_drive.lose_power()
 
     @property
     def sizes(self):

@@ -15,7 +15,7 @@ from tenfold.format.tree import around, cover
 from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.store import cells, manifest
 from tenfold.store.errors import DamagedError, StoreError
-from tenfold.store.log import LOG_NAMES
+from tenfold.store.volume import LOG_NAMES
 from tests.simulation.disk import SECTOR_BYTES, SimDisk
 from tests.simulation.loop import KilledError
 from tests.store.machine import Workload, check_totals, simulate

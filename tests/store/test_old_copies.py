@@ -11,9 +11,9 @@ from tenfold.store import mirrors
 from tenfold.store.archive import Card
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError
-from tenfold.store.log import LOG_NAMES
 from tenfold.store.packed import END
 from tenfold.store.store import Store
+from tenfold.store.volume import LOG_NAMES
 from tests.store.machine import simulate
 from tests.store.model import SHARE, ModelFile
 from tests.store.test_lost_catalogs import edit

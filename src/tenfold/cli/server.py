@@ -21,6 +21,7 @@ from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
 from tenfold.config.disks import accept_disk
+from tenfold.config.flash import suits_log
 from tenfold.config.members import read_members
 from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, create_server, load_server, mount_point_of, rekey_server
@@ -40,7 +41,7 @@ from tenfold.server.run import run_server
 POLL_S = 0.25
 START_S = 60
 DECLARING_S = 30
-CHOSEN_ON_JOINING = ("disk", "bandwidth", "traffic", "renewal", "listen", "address", "router", "metrics")
+CHOSEN_ON_JOINING = ("log", "disk", "bandwidth", "traffic", "renewal", "listen", "address", "router", "metrics")
 
 
 class _NewRosterError(RefusedError):
@@ -91,8 +92,12 @@ def _join(arguments: argparse.Namespace) -> None:
     if mount := mount_point_of(arguments.data):
         values["mount"] = str(mount)
     values |= {name: value for name in CHOSEN_ON_JOINING if (value := getattr(arguments, name))}
+    if "log" not in values and suits_log(arguments.dir, arguments.data):
+        values["log"] = "here"
     create_server(arguments.dir, invitation, values)
     print(f"Joined as {entry.name}. The settings are in {arguments.dir / SETTINGS_FILE}.")
+    if load_server(arguments.dir).settings.is_log_apart:
+        print(f"New saves go first to a log in {arguments.dir}, which takes up to 128 MiB there.")
     print(f"It works best if others can reach {arguments.address or entry.address} by both UDP and TCP.")
     print("Start it with 'tenfold server run'.")
 

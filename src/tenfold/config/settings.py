@@ -33,6 +33,7 @@ class Settings(msgspec.Struct, frozen=True):
     asks_router: bool = True
     traffic_bytes: int | None = None
     renewal_day: int = 1
+    is_log_apart: bool = False
 
 
 class Setting(NamedTuple):
@@ -95,6 +96,12 @@ def _parse_router(text: str) -> bool:
     return text.lower() == "ask"
 
 
+def _parse_log(text: str) -> bool:
+    if text.lower() not in ("here", "data"):
+        raise BadInputError(f"{text!r} is neither 'here' nor 'data'")
+    return text.lower() == "here"
+
+
 def _parse_path(text: str) -> Path:
     if text.startswith("~") and text[1:2] not in ("", "/"):
         raise BadInputError(f"write out {text!r} in full")
@@ -104,6 +111,11 @@ def _parse_path(text: str) -> Path:
 SETTINGS = {
     "data": Setting("data", _parse_path, "the folder for shares"),
     "mount": Setting("mount", _parse_path, "the server will not start unless a disk is mounted here"),
+    "log": Setting(
+        "is_log_apart",
+        _parse_log,
+        "where new saves go first: 'here', beside the settings, if that is an SSD, or 'data' (default: data)",
+    ),
     "disk": Setting("disk_bytes", parse_disk, "how much disk to give, such as 2 TB (default: as in the roster)"),
     "bandwidth": Setting(
         "bandwidth_bytes_s", _parse_bandwidth, "the limit for bulk traffic each way, such as 10 Mbit/s"

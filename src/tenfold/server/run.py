@@ -32,7 +32,7 @@ from tenfold.server.server import Server
 from tenfold.server.upgrading import with_required_features
 from tenfold.store.disk import FolderDisk, Stalls
 from tenfold.store.errors import DiskFullError, ForgottenError, StoreError
-from tenfold.store.store import Store
+from tenfold.store.store import KeyFolder, Store
 
 log = logging.getLogger(__name__)
 
@@ -98,11 +98,15 @@ async def _serve(
     disk.check_not_empty()
     stalls = Stalls()
     async with AsyncExitStack() as stack:
-        store = Store.open(FolderDisk(settings.data, stalls), folder.disk_bytes)
+        keys = FolderDisk(folder.path / PROGRESS_FOLDER, Stalls() if settings.is_log_apart else stalls)
+        stack.callback(keys.close)
+        beside = KeyFolder(keys, folder.entry.key, settings.is_log_apart)
+        store = Store.open(
+            FolderDisk(settings.data, stalls), folder.disk_bytes, beside, is_own_disk=bool(settings.mount)
+        )
         stack.push_async_callback(store.close)
         _check_owner(store, folder)
         opened = _identity_of(settings.data)
-        keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER, stalls)))
         host = Host()
         if settings.bandwidth_bytes_s:
             host.uplink.limit(settings.bandwidth_bytes_s)

@@ -16,7 +16,6 @@ from tenfold.store.catalog import NewRow, Root
 from tenfold.store.errors import ForgottenError
 from tenfold.store.files import EMPTY_STATE, FILE_BYTES, File
 from tenfold.store.heads import Head, head_of
-from tenfold.store.log import LOG_NAMES
 from tenfold.store.manifest import MANIFEST_NAMES
 from tenfold.store.packs import Pack
 from tenfold.store.parts import Parts
@@ -113,5 +112,5 @@ def _check_packs(parts: Parts, packs: list[Pack]) -> None:
 def check_names(parts: Parts, packs: Iterable[Pack] = ()) -> None:
     """Writes to a deleted file succeed, and are gone with the process."""
     parts.packs.check_kept(packs)
-    if not all(map(parts.volume.size, (*MANIFEST_NAMES, *LOG_NAMES))):
+    if not all(map(parts.volume.size, (*MANIFEST_NAMES, *parts.volume.log_names))):
         raise ForgottenError("files have been removed from the data folder")

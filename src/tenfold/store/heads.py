@@ -219,6 +219,10 @@ class Heads:
             self._retotal(index, old, summary)
         return self._newer.get(index) or _LAST_CHANGE.unpack_from(self.table.get(index) or bytes(HEAD_BYTES))
 
+    def last_number(self, index: bytes) -> int:
+        """Without the work of a summary."""
+        return (self._newer.get(index) or self.last_change(index))[0]
+
     def change(self, index: bytes, number: int, state: FileState) -> None:
         if index in self._newer:
             _, summary = self._newer.pop(index)

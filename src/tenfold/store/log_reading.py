@@ -15,7 +15,7 @@ from typing import NamedTuple
 from tenfold.store import cells, frames
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.frames import Frame, Label
-from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, end_of
+from tenfold.store.log import MIN_LOG_BYTES, NUMBERS, Log, end_of
 from tenfold.store.volume import READ_BYTES, Volume, unreadable
 
 Sector = tuple[int, int]
@@ -65,10 +65,10 @@ async def read_log(
     whole &= last <= following
     if whole:  # The next frame would begin after the last, or at the start of a file.
         spans = [(frame.file, frame.label.offset, frame.end + 2 * BLOCK_BYTES) for frame in replayed]
-        spans += [(file, 0, 2 * BLOCK_BYTES) for file in range(len(LOG_NAMES))]
+        spans += [(file, 0, 2 * BLOCK_BYTES) for file in range(len(volume.log_names))]
         failed = {block for span in spans for block in _within(failed, *span)}
     if len(failed) > (1 if whole else 0):
-        raise unreadable(*sorted({LOG_NAMES[file] for file, _ in failed}))
+        raise unreadable(*sorted({volume.log_names[file] for file, _ in failed}))
     if whole:
         await _write_again(volume, replayed)
         if last_frame and not last_frame.is_mark and last == following:
@@ -82,9 +82,11 @@ async def read_log(
 async def find_start(volume: Volume) -> int:
     """Without a catalog: the oldest frame that begins a file, or 0. A member's data never lies there."""
     failed = set[Sector]()
-    heads = [next(cells.scan(await _read(volume, file, 0, CELL_BYTES, failed))) for file in range(len(LOG_NAMES))]
+    heads = [
+        next(cells.scan(await _read(volume, file, 0, CELL_BYTES, failed))) for file in range(len(volume.log_names))
+    ]
     if failed:
-        raise unreadable(*sorted(LOG_NAMES[file] for file, _ in failed))
+        raise unreadable(*sorted(volume.log_names[file] for file, _ in failed))
     numbers = [frames.number_of(cell) for cell in heads if cell]
     # The second file may be left over from an earlier log, which had other numbers.
     return min((number for number in numbers if abs(number - numbers[0]) < NUMBERS), default=0)
@@ -102,7 +104,7 @@ def _within(blocks: set[Sector], file: int, start: int, stop: int) -> set[Sector
 
 async def _read(volume: Volume, file: int, offset: int, length: int, failed: set[Sector]) -> bytes:
     """A block that gives an error, in either of its readings, is added to `failed`."""
-    data, blocks = await volume.try_read(LOG_NAMES[file], offset, length)
+    data, blocks = await volume.try_read(volume.log_names[file], offset, length)
     failed.update((file, block) for block in blocks)
     return data
 
@@ -129,14 +131,14 @@ async def _write_again(volume: Volume, replayed: list[Replayed]) -> None:
     """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
     for frame in replayed:
         offset = frame.label.offset - frame.label.offset % BLOCK_BYTES
-        await volume.write(partial(volume.disk.write, LOG_NAMES[frame.file], offset, frame.blocks))
-    for name in LOG_NAMES:
+        await volume.write(partial(volume.log_disk.write, volume.log_names[frame.file], offset, frame.blocks))
+    for name in volume.log_names:
         await volume.write(partial(volume.sync, name))
 
 
 def _erase(volume: Volume, sectors: list[Sector], number: int) -> None:
     """The next frame has a torn one's number, and their cells must not mix."""
     for file, offset in sectors:
-        volume.disk.write(LOG_NAMES[file], offset, frames.mark(number))
-    for name in LOG_NAMES:
+        volume.log_disk.write(volume.log_names[file], offset, frames.mark(number))
+    for name in volume.log_names:
         volume.sync(name)

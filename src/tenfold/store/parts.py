@@ -53,6 +53,8 @@ LOST = b"\0lost/"
 """Starts the meta key that marks a file whose last state was destroyed."""
 SUSPECT = b"\0suspect"
 """The meta key that has the next start read every row."""
+LOG_PLACE = b"\0log"
+"""The meta key that names a log which lies on another disk."""
 SEARCHED_BYTES = 128 << 10
 
 
@@ -174,7 +176,12 @@ class Parts:
     def used_bytes(self) -> int:
         catalog_bytes = 2 * self.catalog.size + self.dirty_bytes + self.writing_bytes
         data_bytes = self.packs.size + self.graves.size + self.archive.size
-        return data_bytes + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
+        return data_bytes + catalog_bytes + self._log_bytes + self.volume.ballast_bytes
+
+    @property
+    def _log_bytes(self) -> int:
+        """What it takes of the data folder."""
+        return 0 if self.volume.is_log_apart else sum(self.log.sizes)
 
     @property
     def _promised_bytes(self) -> int:
@@ -195,7 +202,7 @@ class Parts:
 
     def _due_bytes(self, ballast_bytes: int) -> int:
         """The log, the catalog and the ballast grow after the data that made them grow has been accepted."""
-        log_due = max(0, 2 * self.log.limit_bytes - sum(self.log.sizes))
+        log_due = max(0, 2 * self.log.limit_bytes - self._log_bytes)
         return log_due + self.catalog.due_bytes + max(0, ballast_bytes - self.volume.ballast_bytes)
 
     def require_room(self, size: int) -> None:
@@ -267,7 +274,7 @@ class Parts:
         log = self.log
         if loggable and size > log.room_bytes:
             growth = size + 2 * MAX_GROWTH_BYTES
-            loggable = log.end_after(size) <= log.limit_bytes and self.volume.disk.free_bytes() > growth
+            loggable = log.end_after(size) <= log.limit_bytes and self.volume.log_disk.free_bytes() > growth
         if not loggable:
             self.volume.check_not_full()
         return loggable

@@ -17,7 +17,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.state import FileState
-from tenfold.store import mirrors, salvage
+from tenfold.store import log_place, mirrors, notes, salvage
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Delta, Run
 from tenfold.store.errors import ForgottenError
@@ -25,13 +25,12 @@ from tenfold.store.frames import Frame
 from tenfold.store.graves import PLOT
 from tenfold.store.heads import PINNED
 from tenfold.store.legacy import format1, format4, old_catalog
-from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, find_start, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.packs import PACK_NAME
 from tenfold.store.parts import LOST, META_TOO, ONLY_FILES, SUSPECT, TORN, Parts, Saved
 from tenfold.store.shortfall import note_shortfall
-from tenfold.store.volume import Volume, unreadable
+from tenfold.store.volume import LOG_NAMES, Volume, unreadable
 
 logger = logging.getLogger("tenfold.store")
 
@@ -65,6 +64,9 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     await volume.drop_hollow_ballast()
     if not (formats and volume.ballast_bytes):
         await volume.fill_ballast(parts.packs.live_bytes)
+    await log_place.settle(parts, apart=bool(volume.keys and volume.keys.takes_log))
+    if volume.is_log_apart:
+        await volume.write(partial(notes.make_file, volume.disk))
     parts.allow_for_a_lowered_limit()
     return parts
 
@@ -105,6 +107,7 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
     if is_listed:
         await catalog.vouch()
     await _take_catalog(parts)
+    log_place.find(parts)
     finished, mend = catalog.root.checkpoint, is_suspect or bool(lost)
     start = catalog.root.log_start if finished else await find_start(volume)
 
@@ -117,6 +120,11 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
     frames, log_whole = await read_log(volume, log, start, note_torn) if start else ([], False)
     if not thorough and any(SUSPECT in frame.label.meta for frame in frames):
         raise ForgottenError("a row was found rotten in the last run")
+    is_log_behind = False
+    if volume.is_log_apart:
+        log_whole = log_place.allow_for_loss(parts, start, is_whole=log_whole, is_empty=not frames)
+        is_log_behind = any(key.startswith(TORN) for key in parts.changed_meta)
+        log.saved_frame = log.synced_frame if any(frame.items for frame in frames) else 0
     whole = log_whole and catalog_whole and log.checkpoint <= finished and not missing_plots
     last = log.checkpoint = max(finished, log.checkpoint)
     parts.files.written, parts.files.next_checkpoint = last, last + 1
@@ -143,14 +151,14 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
         for key in [key for key in parts.meta if not key.startswith(PLOT)] + [plot.key for plot in missing_plots]:
             parts.apply_meta(key, None)
         await _begin(parts)
-    elif lost or is_short or mend:
+    elif lost or is_short or mend or is_log_behind:
         if lost:
             logger.error(
                 "the state of %d files is lost; this server will not vouch for them until it has it", len(lost)
             )
         for index in lost:
             parts.apply_meta(LOST + index, b"1")
-        await checkpoint(parts)
+        await (log_place.move(parts, apart=False) if is_log_behind else checkpoint(parts))
     elif was_empty:
         await log.reach(log.finish_checkpoint(last))
     return parts
@@ -158,6 +166,7 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
 
 async def _begin(parts: Parts) -> None:
     """Start a new log and a new catalog from what is in memory. A crash on the way leaves the damage to be seen."""
+    log_place.use(parts, "")
     parts.log.restart()
     parts.catalog.renew()
     await checkpoint(parts)

@@ -1,7 +1,8 @@
 """What a server writes beside its keys about its data folder. `protocol/membership/rollback.py` says why.
 
-`progress` is one small record, overwritten in place. `substitute` is a log of the groups that the server has joined on
-another folder while its own is missing. Should that one return, it is still good for all other groups.
+`progress` is one small record, overwritten in place. `notes`, which `store/notes.py` writes, has a later count if a
+notice has been confirmed since. `substitute` is a log of the groups that the server has joined on another folder while
+its own is missing. Should that one return, it is still good for all other groups.
 """
 
 import zlib
@@ -14,6 +15,7 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Missing, Progress
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.store.disk import Disk
+from tenfold.store.notes import make_file
 from tenfold.store.volume import NO_SPACE
 
 _RECORD = "progress"
@@ -144,7 +146,7 @@ class KeyNotes:
         return record.ljust(_RECORD_BYTES, b"\0")
 
     async def trim(self) -> None:
-        """Cut off what is not part of the log, and make sure that both files exist. Call it after `write`."""
+        """Cut off what is not part of the log, and make sure that the files exist. Call it after `write`."""
         disk, length = self._disk, self._written_bytes
         name, other = _LOGS[self._log], _LOGS[1 - self._log]
 
@@ -162,6 +164,8 @@ class KeyNotes:
             disk.sync_folder()
             if other in disk.names():
                 disk.truncate(other, 0)
+            with suppress(OSError):  # Each notice then meets the error, and has the record synced in its place.
+                make_file(disk)
 
         await disk.run(trim)
 

@@ -95,7 +95,7 @@ class DiskCheck:
         guard = self._local.guard
         if self._age is Age.OLD:
             self._forget()
-        elif self._age is not Age.CURRENT:
+        elif not await guard.take_carried_notices(self._local.files.store_notice) or self._age is not Age.CURRENT:
             for seat in self._seats():
                 self._follow_substitutes(seat)
         self._allow_for_a_torn_log()

@@ -1,0 +1,66 @@
+# One sync for each round, and the log on flash
+
+## The problem
+
+Since [0.7.0](bugs/power-cut-hid-a-lost-save.md) a holder synced a notice in its log, and then the count of its changes in the key folder. The field benchmark kept key folders in memory, which hid the second sync.
+With them on the data's hard disk, a trace showed a save at 260 / 508 ms in place of 214 / 412, and a notice spending 55 ms in the server in place of 20. Of nineteen trial changes, only a log on flash had moved the median, to 191 ms.
+
+The wait for the key folder also went through a lock, which lets one waiter go in each turn of the event loop. In a storm, turns were so long that servers on RAM disks called their disks hung.
+
+## What the second sync is for
+
+After a power cut, either folder may have gone back: it was restored from a backup, or its disk ignored syncs. The server must then still have each notice that it confirmed, or know that it has forgotten.
+
+If a folder goes back to an instant after the other folder's last sync, the two look exactly as after a power cut at that instant. So **both folders must be synced between a notice's arrival and its confirmation.**
+No design with a single sync of a single folder keeps the guarantee. What can go is the order.
+
+| Option | Outcome |
+|---|---|
+| Keep the notice only in the key folder, and apply it to the log later | An earlier trial, which saved a server 15% of its time. A power cut and a restored key folder lose the notice unseen: the fault `log` in the model |
+| Sync the key folder between the two rounds, and only the log for the notice | The same hole, for a restored data folder. 0.7.0's first fix had it by accident |
+| Sync both at once, with a count that includes the notice | A power cut between the two makes a sound disk look old: the fault `lag` |
+| The same, and treat a disk that is behind by one frame as torn | Safe, by argument. But a busy server is in that state for much of its time, so after a power cut everywhere too few could vouch |
+| **Sync both at once. The note counts what was on disk, and carries the notices that were not** | Chosen |
+
+`model/two_disks.py` finds no fault in 50,617 states with the log in the data folder, and 37,040 with it in the key folder. It finds all ten planted ones.
+I had not foreseen one of its rules: a start must sync the notices that it has replayed before it writes another note.
+
+**On one drive, two syncs side by side are still two in a row.** So there the note is handed to the drive without a flush, the log's sync flushes both, and the note's own sync then finds nothing to do.
+That last call stays, since it is what makes this right on any file system. It costs a seek more than a lone sync of the log. A note alone would have cost that seek too, and another on the way back.
+
+A notice still waits for two syncs in a row if its version is not yet on disk, as on a holder that lags or under several versions in flight. Carrying the header too would end that, but would let a share be lost unseen.
+
+## The log on flash
+
+The key folder was the witness of a log that had gone back. With the log in it, the data folder must be, and so it gets a note too. That leaves one sync of the hard disk in each save, where there were two or three.
+
+| Choice | Why |
+|---|---|
+| The log lies in the key folder or the data folder, and nowhere else | A third folder can fail to mount, and its path can be forgotten. A volunteer with other flash can put the key folder there |
+| It moves back at every clean stop | Backups, moves to another disk and losing the system's disk then need no new rules |
+| A move is one checkpoint, and copies nothing | The catalog's commit switches logs atomically |
+| Each such log has a random name | A server that is started on an empty folder would otherwise overwrite the log that its real folder needs on returning |
+| The name starts with the server's key | After a power cut, two servers of one machine may get each other's disks. Each would have taken the other's folder for damaged before seeing whose it was |
+| The key folder keeps its own note | I had dropped it. But a stopped copy of the data folder has a log of its own, and would pass for current |
+| The data folder's note names frames | My first version compared change numbers. A checkpoint records a number that is ahead of what it holds, which would have hidden the loss of the frames in between |
+
+**The cost.** A crash together with the loss of the system's disk now loses up to a minute of that server's shares, and it catches up as after a lost disk. A volunteer who lost that disk had to join again with a new data folder anyway.
+
+`server join` times sixteen syncs, and asks Linux for the drives under both folders. Timing cannot tell an SD card from an SSD, so a card, anything removable and anything that Linux does not describe are passed over.
+A data disk counts as flash only if it says so and is quick, since a hard disk whose cache ignores syncs is quick too. That was tested on made-up device trees and on loop devices, and on no real card.
+
+## A log at full size
+
+A log that grows makes a save wait for a second sync and a journal commit. Growing it ahead in the background would hold the same arm for as long, so it is made at full size instead, if the data has a disk of its own.
+The store had always kept that room free for it. A store of over 4 GB never shortened its log, so this matters mostly to new servers, and to benchmarks.
+
+## Claims without a sync: still not adopted
+
+`model/unsynced_claims.py` now has restored folders too, which add a fifth rule: a horizon counts only once both folders have it. With all five it is safe. But it also shows the price.
+After a power cut everywhere, every holder must act as if it had granted a rival's claim on every file. A version that all had acknowledged, and that no rival has touched, is then no longer settled for readers. Today it is.
+[The other costs](half-the-work.md#claims-without-a-sync-modelled-measured-and-not-adopted) stand. A trial without any of the rules took 12 ms off the one save in eight that claims, and a log on flash already gives that to half of the holders.
+
+## Slow key folders
+
+Four key folders that took 6 s to sync used to fail saves even when those came one at a time, since the periodic sync of the count got in a notice's way. A notice's note now counts as that sync, and none fails.
+Saves that overlap still wait for the sync under way and then for their own. With eight files being saved without pause, 5 of 48 saves failed at 6 s a sync, and 25 at 8 s. Confirming without the note would give up the guarantee above, so that stays a known issue.
