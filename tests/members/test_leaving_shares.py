@@ -137,6 +137,27 @@ async def test_the_trash_gives_way_to_a_tree_that_leaves_a_share_only_if_all_of_
     assert error is None if fits else "over quota" in str(error)
 
 
+@pytest.mark.parametrize(
+    "files", [["fill team/d 100000"], ["mkdir team/d", *(f"fill team/d/{n} 10" for n in range(10))]], ids=["one", "tiny"]
+)
+async def test_a_move_out_that_is_refused_costs_no_trash_however_little_room_is_left(files):
+    outcomes = set()
+    for free_bytes in range(0, 84_000, 6_000):
+        home = await Household.make("mkdir team", "alias team team", *files, "fill old 60000", "rm old")
+        home.world.quotas["ann"] = home.world.used_bytes("ann") + free_bytes
+        outcomes.add(is_refused := bool(await home.run("mv team/d d")))
+        assert await home.trash() == ["old" if is_refused else "team/d"]
+    assert outcomes == {False, True}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check takes a member over the quota for one at it")
+async def test_a_move_out_that_is_refused_costs_no_trash_of_a_member_who_is_over_the_quota():
+    home = await Household.make("mkdir team", "alias team team", "fill team/d 100000", "fill old 150000", "rm old")
+    home.world.quotas["ann"] = home.world.used_bytes("ann") - 100_000
+    assert await home.run("mv team/d d")
+    assert await home.trash() == ["old"]
+
+
 async def test_a_directory_is_not_copied_into_itself_by_another_path():
     home = await Household.make(*TREE, "alias inner team/d/e")
     assert isinstance(await home.run("mv team/d inner:d"), IntoItselfError)

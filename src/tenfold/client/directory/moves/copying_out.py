@@ -46,6 +46,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.config.units import show_size
 from tenfold.errors import DeletedError, RefusedError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
@@ -56,6 +57,8 @@ from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 log = logging.getLogger(__name__)
 
 _FILES_AT_ONCE = 8
+_STAGE_BYTES = 2 * CHUNK_BYTES
+"""For its own row, and its row in the destination."""
 
 
 class Copied(NamedTuple):
@@ -87,7 +90,7 @@ async def move(
         await tickets.issue(session, ticket)
         change.use(source, name, ticket)
         top = await original()
-        await copy.update(top, ticket.cap.write_cap())
+        await copy.finish(top, ticket.cap.write_cap())
         await source.edit(partial(leave, change, top, ticket, await copy.fingerprint(top)))
         await copy.check_hard_links()
         return ticket
@@ -117,11 +120,14 @@ async def move(
     await sealing.check_open(session, name, source.cap, target.cap)
     stage = Entry.for_cap(_stage_name(target, top), _fresh_cap(session, Kind.DIRECTORY), owned=True)
     await _free_earlier_copies(target, stage.name)
+    copy = _Copy(Upkeep(session, stage.write_cap), name, [target.cap, *(one.cap for one in await _of(trail))])
+    with preparing():
+        await copy.survey(top, None)
+        await copy.check_room()
     async with target.expecting(stage) as arrival:
-        copy = _Copy(Upkeep(session, stage.write_cap), name, [target.cap, *(one.cap for one in await _of(trail))])
         with preparing():
             await arrival.file.create(b"", None, new_key=True)
-            await copy.update(top, None)
+            await copy.fill()
         unpinned = terms._replace(pin="")
         moved = await moving.move(copy.stage, name, target, new_name, unpinned, trail, freeing, first=close)
         freeing.append(target.give_up(arrival.row))
@@ -147,6 +153,10 @@ async def _free_earlier_copies(target: Upkeep, stage_name: str) -> None:
 
 async def _of(trail: moving.Trail | None) -> list[Entry]:
     return await trail() if trail else []
+
+
+def _charge_for(size: int) -> int:
+    return -(-size // CHUNK_BYTES) * CHUNK_BYTES + file_bytes(FILE_OVERHEAD_BYTES)
 
 
 def _fresh_cap(session: Session, kind: Kind) -> WriteCap:
@@ -200,19 +210,22 @@ class _Copy:
     def was_shared(self) -> bool:
         return any(name.is_shared for names in self._names.values() for name in names)
 
-    async def update(self, top: Entry, verdict: WriteCap | None) -> None:
+    async def survey(self, top: Entry, verdict: WriteCap | None) -> None:
         """With a verdict, each original is closed before it is read."""
         self._seen, self._names = {}, defaultdict(list)
         await self._survey(self._root, [top], verdict)
         if top.counted and not self._root.children:
             raise DeletedError(f"{self._name!r} has been deleted")
-        if verdict:
-            await self._close_hard_links(verdict)
-        else:
-            await self._check_room()
+
+    async def fill(self) -> None:
         await self._fill(self._root)
-        if verdict:
-            await self._add_others()
+
+    async def finish(self, top: Entry, verdict: WriteCap) -> None:
+        """Closes the original, and brings the copy up to date."""
+        await self.survey(top, verdict)
+        await self._close_hard_links(verdict)
+        await self.fill()
+        await self._add_others()
 
     async def fingerprint(self, top: Entry) -> int:
         """Of the very versions that were copied."""
@@ -297,11 +310,11 @@ class _Copy:
 
     # ---- Writing the copy ----
 
-    async def _check_room(self) -> None:
-        """The trash would otherwise give way to the first files of a tree whose last ones are refused."""
+    async def check_room(self) -> None:
+        """The trash would otherwise give way to the stage, or the first files, of a copy whose end is refused."""
         session, sizes = self._session, [node.stat.size for _, node in self._root.under() if node.stat]
-        needed_bytes = sum(sizes) + len(sizes) * file_bytes(FILE_OVERHEAD_BYTES)
-        if len(sizes) > 1 and (free_bytes := await session.free_bytes()) < needed_bytes:
+        needed_bytes = sum(map(_charge_for, [_STAGE_BYTES, *sizes]))
+        if (free_bytes := await session.free_bytes()) < needed_bytes:
             trash_bytes, is_all = await session.trash.charged_bytes(member := session.peers.identity.admission.key)
             if trash_bytes and is_all and free_bytes + trash_bytes < needed_bytes:
                 error = RefusedError(
