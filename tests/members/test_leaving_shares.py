@@ -138,7 +138,9 @@ async def test_the_trash_gives_way_to_a_tree_that_leaves_a_share_only_if_all_of_
 
 
 @pytest.mark.parametrize(
-    "files", [["fill team/d 100000"], ["mkdir team/d", *(f"fill team/d/{n} 10" for n in range(10))]], ids=["one", "tiny"]
+    "files",
+    [["fill team/d 100000"], ["mkdir team/d", *(f"fill team/d/{n} 10" for n in range(10))]],
+    ids=["one", "tiny"],
 )
 async def test_a_move_out_that_is_refused_costs_no_trash_however_little_room_is_left(files):
     outcomes = set()
