@@ -296,3 +296,19 @@ async def test_a_save_over_quota_is_not_passed_on(world):
     world.patches.enter_context(mock.patch("tenfold.server.limits.quota._limit", lambda *_: 100_000))
     assert isinstance(await outcome(device.create(world.random.randbytes(SIZE))), RefusedError)
     assert device.host.uplink.sent_bytes < SIZE and not any(isinstance(one, TakeShare) for *_, one in sent)
+
+
+@pytest.mark.parametrize(("running_s", "stopped_s"), [(0.02, 0.2), (0.01, 0.5), (0.005, 1.0)])
+@simulated(packets=True, converges=False)
+async def test_a_device_that_is_short_of_processor_time_still_sends_its_data_about_once(world, running_s, stopped_s):
+    async def starve():
+        while True:
+            await asyncio.sleep(running_s)
+            device.pause()
+            await asyncio.sleep(stopped_s)
+            device.resume()
+
+    device, starving = at_home(world, 20), asyncio.ensure_future(starve())
+    sent, _ = await save(world, device, 24 << 20)
+    starving.cancel(), device.resume()
+    assert sent < 1.4

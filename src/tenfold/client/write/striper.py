@@ -10,6 +10,8 @@ device sends the share itself, so all the choices here are about time:
 3. A share that could not be gathered is sent directly. A coder that lets four holders down is left out for a while.
 4. A line that is idle sends directly: first what no coder has time for, then what has been awaited for as long as
    sending it would take. A busy line sends only what is overdue, since other saves may keep it busy for hours.
+5. A process that is short of processor time is itself the narrowest place, and stripes cost it less. Its line counts
+   as full, and the time for which it was kept from running is not held against coders.
 """
 
 import asyncio
@@ -144,6 +146,25 @@ class _Want:
     asked_at: float | None = None
 
 
+class _RunningClock:
+    """It stands still while the process is late for its next `tick`."""
+
+    def __init__(self, now: Callable[[], float]) -> None:
+        self.stalled_s = 0.0
+        self._now, self._began_at, self._due_at = now, now(), math.inf
+
+    def __call__(self) -> float:
+        return min(self._now(), self._due_at) - self.stalled_s
+
+    def tick(self) -> None:
+        self.stalled_s += max(0.0, self._now() - self._due_at)
+        self._due_at = self._now() + 2 * _TICK_S
+
+    @property
+    def is_starved(self) -> bool:
+        return self.stalled_s > max(_SOON_S, (self._now() - self._began_at) / 3)
+
+
 class Striper:
     """`make` gives a part as a stripe for a share's holder. `lacking` gives the share numbers that still need it."""
 
@@ -172,6 +193,8 @@ class Striper:
         """When the last few ended, and how much the machine had sent by then."""
         self._carried_bytes_s = 0.0
         self._has_begun = False
+        self._clock = _RunningClock(self._now)
+        self._stalled_by_spell_s = 0.0
         self._changed = asyncio.Event()
 
     @property
@@ -183,6 +206,7 @@ class Striper:
         try:
             while self._wants or not self._is_retired:
                 self._changed.clear()
+                self._clock.tick()
                 self._review()
                 await (asyncio.sleep(_TICK_S) if self.is_striping else wait(self._changed, _TICK_S))
         finally:
@@ -216,6 +240,8 @@ class Striper:
         # A rate that has overshot dips for a moment, so the line counts as no slower than its best recent spell.
         spells = ((after - before) / (end - start) for (start, before), (end, after) in pairwise(self._spells))
         line_bytes_s = min(max(pace.line_bytes_s, 0, *spells), limit_bytes_s)
+        if self._clock.is_starved and self._carried_bytes_s:
+            line_bytes_s = min(line_bytes_s, self._carried_bytes_s)
         return saves_time(self._chunks_from[part], line_bytes_s, spare_bytes_s)
 
     def _review(self) -> None:
@@ -228,6 +254,7 @@ class Striper:
         wants = sorted(self._wants, key=lambda want: want.part.first)
         # A member's own limit counts as a full line.
         is_full = self._uplink.pace.has_filled_line or self._uplink.limit_bytes_s <= self._uplink.pace.bytes_s
+        is_full |= self._clock.is_starved
         self._has_begun = is_full and (self._has_begun or (bool(wants) and self._would_gain(wants[0].part)))
         parts = dict.fromkeys(want.part for want in wants)
         unplaced = [part for part in parts if part not in self._passages and self._is_for_a_coder(part)]
@@ -261,11 +288,14 @@ class Striper:
             if self._leaving and self._carried_bytes_s > _BUSY * bytes_s:
                 self._uplink.pace.steady(self._carried_bytes_s, now)
         self._is_retired |= self._carried_bytes_s > FAST_BYTES_S
-        is_idle = sent_bytes_s < _BUSY * min(bytes_s, self._carried_bytes_s or math.inf)
+        running_s = now - self._spells[-2][0] - (self._clock.stalled_s - self._stalled_by_spell_s)
+        self._stalled_by_spell_s = self._clock.stalled_s
+        is_slow = sent_bytes_s < _BUSY * min(bytes_s, self._carried_bytes_s or math.inf)
+        is_idle = is_slow and running_s > _BUSY * (now - self._spells[-2][0])
         for passage in () if is_idle else self._leaving:  # On a thin line one stripe takes minutes.
             keeps_up = total < passage.sent_before + _PATIENCE_BYTES
             if passage.unsent_bytes and keeps_up and passage.coder.link.silent_s() < LATE_S:
-                passage.moved_at = self._delivery.progressed_at = now
+                passage.moved_at, self._delivery.progressed_at = self._clock(), now
         return is_idle
 
     def _ask_for_spare(self) -> None:
@@ -276,7 +306,7 @@ class Striper:
             self._changed.set()
 
         for holder in self._holders:
-            holder.work = [one for one in holder.work if not one.has_arrived or self._now() < one.moved_at + GATHER_S]
+            holder.work = [one for one in holder.work if not one.has_arrived or self._clock() < one.moved_at + GATHER_S]
             if (link := holder.link).protocol and not holder.spare_bytes_s and self._now() > holder.ask_at:
                 holder.ask_at = self._now() + REST_S
                 for other in self._holders:
@@ -312,7 +342,7 @@ class Striper:
             return True
         if want.asked_at is None:
             return want.holder.failures[passage.coder.share] >= _FAILURES
-        return self._now() > want.asked_at + GATHER_S + LATE_S
+        return self._clock() > want.asked_at + GATHER_S + LATE_S
 
     def _needs_stripe(self) -> bool:
         unsent = [passage.unsent_bytes for passage in self._leaving if not passage.has_failed]
@@ -326,7 +356,7 @@ class Striper:
         coder = min(able, key=lambda holder: holder.done_in_s(part.chunks) + _TRIPS * holder.link.least_s, default=None)
         if not coder or coder.done_in_s(part.chunks) > self._allowed_s(part):
             return False
-        passage = _Passage(part, coder, len(takers) // 2 + 1, self._now(), self._uplink.sent_bytes)
+        passage = _Passage(part, coder, len(takers) // 2 + 1, self._clock(), self._uplink.sent_bytes)
         self._passages[part] = passage
         coder.work.append(passage)
         self._leaving[passage] = asyncio.create_task(self._send_stripe(passage))
@@ -357,7 +387,7 @@ class Striper:
                 since, (asked_at, got_at) = want.asked_at or passage.moved_at, want.holder.gathered
                 since = max(since, got_at) if asked_at <= since else since
                 trips_s = _TRIPS * (want.holder.link.least_s + passage.coder.link.least_s)
-                waited_s, due_s = self._now() - since - min(trips_s, _SOON_S / 2), passage.due_s
+                waited_s, due_s = self._clock() - since - min(trips_s, _SOON_S / 2), passage.due_s
                 if waited_s > min(direct_s, due_s) and self._send_directly(want) and waited_s > due_s:
                     self._note_miss(passage)
 
@@ -384,7 +414,7 @@ class Striper:
             await passage.request.answered()
             (reply,) = replies
         del self._leaving[passage]
-        passage.request, passage.moved_at = None, self._now()
+        passage.request, passage.moved_at = None, self._clock()
         if isinstance(reply, Done):
             passage.has_arrived, passage.taken = True, 1
             passage.queued_chunks = sum(other.part.chunks for other in coder.work if other.has_arrived)
@@ -397,7 +427,7 @@ class Striper:
     def _gather(self, want: _Want, passage: _Passage) -> None:
         def note(reply: Message | None) -> None:
             if isinstance(reply, Done):
-                holder.gathered, holder.failures[coder.share] = max(holder.gathered, (asked_at, self._now())), 0
+                holder.gathered, holder.failures[coder.share] = max(holder.gathered, (asked_at, self._clock())), 0
                 self._note_taken(passage)
                 self._settle(want, reply)
             elif want in self._wants:
@@ -407,17 +437,18 @@ class Striper:
             self._changed.set()
 
         (first, _, count), holder, coder = want.part, want.holder, passage.coder
-        want.asked_at = asked_at = self._now()
+        want.asked_at = asked_at = self._clock()
         request = Gather(self._delivery.header.raw, holder.share, first, count, coder.link.server.key)
         holder.link.send(request, note, patient=True)
 
     def _note_taken(self, passage: _Passage) -> None:
         passage.taken += 1
         if passage.taken == passage.enough and passage in (coder := passage.coder).work:
-            bytes_s = passed_bytes(passage.queued_chunks) / max(self._now() - passage.moved_at, MOMENT_S)
+            bytes_s = passed_bytes(passage.queued_chunks) / max(self._clock() - passage.moved_at, MOMENT_S)
             coder.is_measured = True
             coder.work.remove(passage)
-            coder.note_spare(2 / (1 / coder.spare_bytes_s + 1 / bytes_s), self._now())
+            if not self._clock.is_starved:  # Or the time says little about the coder.
+                coder.note_spare(2 / (1 / coder.spare_bytes_s + 1 / bytes_s), self._now())
 
     def _note_miss(self, passage: _Passage) -> None:
         passage.missed += 1
