@@ -25,7 +25,6 @@ from tenfold.format.crypto import storage_index
 from tenfold.format.statements import Claim, Notice
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.compare_messages import Range
-from tenfold.server.compare import table
 from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Delta, Store
 
@@ -65,7 +64,7 @@ async def edit(store: Store, numbers: list[int]) -> None:
 async def compare(store: Store, files: int) -> None:
     bits = (files // 1024).bit_length()
     for prefix in range(1 << bits):
-        list(map(table.digest, (await table.cells_of(store, Range(bits, prefix)))[1]))
+        await store.digests.of(Range(bits, prefix))
 
 
 async def cpu_s(work: Awaitable[None]) -> float:

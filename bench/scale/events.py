@@ -59,7 +59,7 @@ async def compare(own: Store, stores: list[Store], group: Group, index: bytes = 
     async def take(differences: list[Difference]) -> None:
         found.extend(differences)
 
-    comparison = Comparison(own, fellows := Fellows(stores), take)
+    comparison = Comparison(own, fellows := Fellows(stores), take, only_theirs=True)
     await (comparison.run_for(index) if index else comparison.run(group, asyncio.Semaphore(4), 4))
     return f"{fellows.requests} requests, {len(found)} differences"
 

@@ -24,7 +24,8 @@ from tenfold.protocol.wire.compare_messages import (
     unpack_state,
 )
 from tenfold.protocol.wire.messages import Look
-from tenfold.server.compare import comparison, table
+from tenfold.server.compare import comparison
+from tenfold.store import digests
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated
 
@@ -97,7 +98,7 @@ async def test_a_joiner_keeps_nothing_of_files_that_only_a_liar_knows(world):
 
 @simulated()
 async def test_a_member_cannot_bar_joiners_by_crowding_a_range_with_files(world):
-    world.patches.enter_context(mock.patch.object(table, "MAX_RANGE_FILES", 4))
+    world.patches.enter_context(mock.patch.object(digests, "MAX_RANGE_FILES", 4))
     world.patches.enter_context(mock.patch.multiple(comparison, MAX_RANGE_FILES=4, RANGE_FILES=2))
     device = world.device()
     caps = [cap for cap in (WriteCap(n.to_bytes(32)) for n in range(3000)) if cap.index[0] == 0]

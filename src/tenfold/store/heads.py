@@ -10,13 +10,21 @@ import struct
 import zlib
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import accumulate, chain
 from typing import NamedTuple
 
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.file.summary import SUMMARY_BYTES, exists, is_current, summarize
+from tenfold.protocol.file.summary import (
+    DIGEST_BYTES,
+    SUMMARY_BYTES,
+    exists,
+    has_votes,
+    is_current,
+    is_settled,
+    summarize,
+)
 from tenfold.store.mirrors import NOWHERE, Spot
 from tenfold.store.packed import PackedTable
 from tenfold.store.rows import Row, change_in, shares_in
@@ -28,17 +36,24 @@ HEAD_BYTES = _HEAD.size
 _SPOT_AT = HASH_BYTES + 8 + SUMMARY_BYTES + 1
 _FILTER_AT = HEAD_BYTES - _FILTER_BYTES
 _FLAGS_AT = _FILTER_AT - 1
+_FLOOR_AT = _SPOT_AT - SUMMARY_BYTES + DIGEST_BYTES
+_SHARES_AT = _FLAGS_AT - 4 - PAYER_BYTES - 2
 # Each of these takes a few fields, for going through many heads.
 _SUMMARY = struct.Struct(f"<{HASH_BYTES}s8x{SUMMARY_BYTES + 1}p{HEAD_BYTES - _SPOT_AT}x")
 _LAST_CHANGE = struct.Struct(f"<{HASH_BYTES}xQ{SUMMARY_BYTES + 1}p")
 _SPAN = struct.Struct(f"<{_SPOT_AT}xQI{HEAD_BYTES - _SPOT_AT - 12}x")
 _SIZE = struct.Struct(f"<{_SPOT_AT + 20}xI{HEAD_BYTES - _SPOT_AT - 24}x")
+_CHARGE = struct.Struct(f"<{HASH_BYTES}s{_SHARES_AT - HASH_BYTES}xH{PAYER_BYTES}sI{HEAD_BYTES - _FLAGS_AT}x")
 _CHANGE = struct.Struct(f">Q{HASH_BYTES}s")
 _COUNTED_RANGES = 2048
 
 DEAD, LOOSE, PINNED, SPLIT, STORED = (1 << bit for bit in range(5))
 """A row could go into a grave; has loose nodes; has pins; lies in several pieces; leads to records."""
 _HAS_BIT = [bytes(byte >> bit & 1 for byte in range(256)) for bit in range(8)]
+_IS_SET = bytes(map(bool, range(256)))
+_UNSETTLES = bytes(not is_settled(bytes(SUMMARY_BYTES - 1) + bytes([byte])) for byte in range(256))
+_HAS_VOTES = bytes(has_votes(bytes([byte])) for byte in range(256))
+"""These two go by a summary's last byte."""
 
 
 class Head(NamedTuple):
@@ -101,6 +116,18 @@ def _having(records: bytes, bits: Iterable[tuple[int, int]]) -> Iterator[Head]:
         yield _unpack(records, at * HEAD_BYTES)
 
 
+def _column(records: bytes, byte: int, table: bytes | None = None) -> int:
+    """One byte of every head, as one number, so that no step in Python is taken for each."""
+    return int.from_bytes(records[byte::HEAD_BYTES].translate(table))
+
+
+def _marked(records: bytes, column: int) -> Iterator[bytes]:
+    """The indexes of the heads whose byte in that column is not 0."""
+    marks, at = column.to_bytes(len(records) // HEAD_BYTES).translate(_IS_SET), -1
+    while (at := marks.find(1, at + 1)) >= 0:
+        yield records[at * HEAD_BYTES : at * HEAD_BYTES + HASH_BYTES]
+
+
 def users_among(records: bytes, pack: int) -> Iterator[Head]:
     """The heads of all rows that use a pack, and of a few others."""
     return _having(records, [(_FILTER_AT + byte, bit) for byte, bit in _filter_bits(pack)])
@@ -139,6 +166,8 @@ class Heads:
         self.loose: dict[bytes, None] = {}
         """Files with loose nodes, the longest unchanged first."""
         self.loose_nodes = 0
+        self.on_summary: Callable[[bytes], None] = lambda index: None
+        """Hears of each file whose summary has changed, at the latest in the next `summarize`."""
 
     # ---- As of the rows in the catalog ----
 
@@ -153,6 +182,32 @@ class Heads:
         """In the order in which their rows lie."""
         found = (head for run in self.table.runs() for head in _having(run, [(_FLAGS_AT, flag.bit_length() - 1)]))
         return sorted(found, key=lambda head: head.spot)
+
+    def unsettled(self, lo: bytes, hi: bytes, *, with_copies: bool) -> Iterator[bytes]:
+        """The opposite of `summary.is_settled`."""
+        for run in self.table.runs(lo, hi):
+            found = _column(run, _SPOT_AT - 1, _UNSETTLES)
+            for byte in range(_FLOOR_AT, _FLOOR_AT + 8):
+                if run[byte::HEAD_BYTES] != run[byte + 8 :: HEAD_BYTES]:
+                    found |= _column(run, byte) ^ _column(run, byte + 8)
+            if found and with_copies:
+                found &= 255 * (_column(run, _SHARES_AT, _IS_SET) | _column(run, _SHARES_AT + 1, _IS_SET))
+            yield from _marked(run, found)
+
+    def with_share(self, lo: bytes, hi: bytes, share: int) -> Iterator[bytes]:
+        for run in self.table.runs(lo, hi):
+            yield from _marked(run, _column(run, _SHARES_AT + share // 8, _HAS_BIT[share % 8]))
+
+    def with_votes(self, lo: bytes, hi: bytes) -> Iterator[bytes]:
+        for run in self.table.runs(lo, hi):
+            yield from _marked(run, _column(run, _SPOT_AT - 1, _HAS_VOTES))
+
+    def charges(self, lo: bytes, hi: bytes) -> Iterator[tuple[bytes, int, bytes, int]]:
+        """Each head's index, shares, payer and charge."""
+        return chain.from_iterable(map(_CHARGE.iter_unpack, self.table.runs(lo, hi)))
+
+    def has_more_than(self, count: int, lo: bytes, hi: bytes) -> bool:
+        return any(size > count * HEAD_BYTES for size in accumulate(map(len, self.table.runs(lo, hi))))
 
     def spans(self) -> Iterator[Iterator[tuple[int, int]]]:
         """The offsets and lengths of all rows' spots, in batches."""
@@ -260,9 +315,16 @@ class Heads:
         written = chain.from_iterable(map(_CHANGE.iter_unpack, self._changes.runs((number + 1).to_bytes(8))))
         return (index for _, index in heapq.merge(written, reversed(recent)))
 
-    def totals(self, lo: bytes, hi: bytes) -> Totals:
+    def newer(self, lo: bytes, hi: bytes) -> set[bytes]:
+        """The files whose heads in the table are out of date, or missing."""
+        return {index for index in self._newer if lo <= index < hi}
+
+    def summarize(self) -> None:
         for index in list(self._unsummarized):
             self.last_change(index)
+
+    def totals(self, lo: bytes, hi: bytes) -> Totals:
+        self.summarize()
         if (lo, hi) not in self._totals:
             if len(self._totals) >= _COUNTED_RANGES:
                 self._totals.clear()
@@ -277,6 +339,8 @@ class Heads:
         return self._totals[lo, hi]
 
     def _retotal(self, index: bytes, old: bytes, new: bytes) -> None:
+        if old != new:
+            self.on_summary(index)
         files, current = exists(new) - exists(old), is_current(new) - is_current(old)
         for (lo, hi), before in self._totals.items() if files or current else ():
             if lo <= index < hi:

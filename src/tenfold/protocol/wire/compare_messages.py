@@ -29,6 +29,10 @@ HEAD_BYTES = HASH_BYTES + SUMMARY_BYTES
 Digest = Annotated[bytes, msgspec.Meta(max_length=DIGEST_BYTES)]
 
 
+def _edge(bits: int, part: int) -> bytes:
+    return b"\xff" * (HASH_BYTES + 1) if part >> bits else (part << 64 - bits).to_bytes(8)
+
+
 class Range(Record, frozen=True):
     """The storage indexes whose first `bits` bits are `prefix`."""
 
@@ -42,8 +46,11 @@ class Range(Record, frozen=True):
     def edges(self, more_bits: int = 0) -> list[bytes]:
         """Where each of its equal parts starts, and where the last one ends."""
         bits, first = self.bits + more_bits, self.prefix << more_bits
-        starts = (part << 64 - bits for part in range(first, first + (1 << more_bits) + 1))
-        return [b"\xff" * (HASH_BYTES + 1) if start >> 64 else start.to_bytes(8) for start in starts]
+        return [_edge(bits, part) for part in range(first, first + (1 << more_bits) + 1)]
+
+    def cell_edges(self, cell: int) -> tuple[bytes, bytes]:
+        bits, part = self.bits + CELL_BITS, self.prefix << CELL_BITS | cell
+        return _edge(bits, part), _edge(bits, part + 1)
 
     def split(self, more_bits: int) -> list["Range"]:
         return [Range(self.bits + more_bits, self.prefix << more_bits | part) for part in range(1 << more_bits)]

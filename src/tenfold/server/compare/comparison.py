@@ -6,6 +6,7 @@ list can be checked against the word of all the others.
 """
 
 import asyncio
+import operator
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -35,9 +36,20 @@ class Difference(NamedTuple):
 
 
 class Comparison:
-    def __init__(self, store: Store, sources: Sources, take: Callable[[list[Difference]], Awaitable[None]]) -> None:
-        """`take` gets the differences of one range at a time."""
+    def __init__(
+        self,
+        store: Store,
+        sources: Sources,
+        take: Callable[[list[Difference]], Awaitable[None]],
+        *,
+        only_theirs: bool = False,
+    ) -> None:
+        """`take` gets the differences of one range at a time.
+
+        With `only_theirs`, it is no difference that a source lacks a file. One that lacks nearly all then costs little.
+        """
         self._store = store
+        self._only_theirs = only_theirs
         self._sources = sources
         self._take = take
         self._doubtful_splits = _DOUBTFUL_SPLITS
@@ -56,33 +68,65 @@ class Comparison:
             ]
 
     async def run_for(self, index: bytes) -> None:
-        """Compare the narrowest range that has one file."""
-        await self._compare(Range(MAX_RANGE_BITS, int.from_bytes(index[: MAX_RANGE_BITS // 8])))
+        """Compare the narrowest cell that has one file. Its lists are shorter than digests would be."""
+        start = int.from_bytes(index[:8]) >> 64 - MAX_RANGE_BITS - CELL_BITS
+        where, cell = Range(MAX_RANGE_BITS, start >> CELL_BITS), start % CELLS
+        keys = list(self._sources.remaining)
+        replies = await asyncio.gather(*(self._list(key, where, [cell]) for key in keys))
+        lists = {key: reply[cell][0] for key, reply in zip(keys, replies, strict=True) if reply}
+        own = await self._store.digests.lists(where, [cell])
+        assert own is not None, "thousands of files cannot share so long a prefix"
+        if differences := self._differences(own[cell], lists):
+            await self._take(differences)
+
+    async def count(self, group: Group) -> tuple[int, list[int]]:
+        """How many files this server has in a group, and each source that answers. Counting stops at a few thousand."""
+        files, _, replies = await self._ask_digests(Range(group.bits, group.prefix))
+        return files, [reply.files for reply in replies.values()]
+
+    async def _ask_digests(self, where: Range) -> tuple[int, list[bytes], dict[bytes, wire.Digests]]:
+        files, own = await self._store.digests.of(where)
+        request, keys = wire.GetDigests(where, table.digest_of_all(own)), list(self._sources.remaining)
+        if files > RANGE_FILES:
+            return files, own, {}
+        answers = await asyncio.gather(*(self._sources.ask(key, request, wire.Digests) for key in keys))
+        return files, own, {key: reply for key, reply in zip(keys, answers, strict=True) if reply}
 
     async def _compare(self, where: Range) -> list[Range]:
         """Returns the parts to compare instead, if the range has too many files."""
-        sources = self._sources
-        files, cells = await table.cells_of(self._store, where)
-        if files > RANGE_FILES:
+        files, own, replies = await self._ask_digests(where)
+        if files > RANGE_FILES or self._is_crowded(where, replies):
             return where.split(_SPLIT_BITS)
-        own = list(map(table.digest, cells))
-        request, keys = wire.GetDigests(where, table.digest_of_all(own)), list(sources.remaining)
-        answers = await asyncio.gather(*(sources.ask(key, request, wire.Digests) for key in keys))
-        replies = {key: reply for key, reply in zip(keys, answers, strict=True) if reply}
-        if self._is_crowded(where, replies):
-            return where.split(_SPLIT_BITS)
-        announced: dict[int, dict[bytes, bytes]] = {}
+        told: dict[bytes, list[bytes]] = {}
         for key, reply in replies.items():
             if reply.files > MAX_RANGE_FILES or len(reply.cells) not in (0, CELLS):
-                sources.drop(key)
-                continue
-            for cell, digest in enumerate(reply.cells):
-                if digest != own[cell]:
-                    announced.setdefault(cell, {})[key] = digest
-        lists = await sources.collect(announced, lambda key, wanted: self._list(key, where, wanted))
-        if differences := [one for cell in sorted(lists) for one in self._differences(cells[cell], lists[cell])]:
+                self._sources.drop(key)
+            else:
+                told[key] = reply.cells or own
+        differing = {
+            cell
+            for theirs in told.values()
+            for cell in (range(CELLS) if theirs is not own else ())
+            if theirs[cell] != own[cell] and (theirs[cell] or not self._only_theirs)
+        }
+        if (lists := await self._store.digests.lists(where, sorted(differing))) is None:  # It has grown meanwhile.
+            return where.split(_SPLIT_BITS)
+        if differences := await self._compare_cells(where, lists, told):
             await self._take(differences)
         return []
+
+    async def _compare_cells(
+        self, where: Range, own: dict[int, bytes], told: dict[bytes, list[bytes]]
+    ) -> list[Difference]:
+        """This server's files may have changed since it sent its digests, so it goes by their lists as they are now."""
+        announced: dict[int, dict[bytes, bytes]] = {}
+        for cell, packed in own.items():
+            known = b"", table.digest(packed)
+            announced[cell] = {key: theirs[cell] for key, theirs in told.items() if theirs[cell] not in known}
+        lists = await self._sources.collect(announced, lambda key, wanted: self._list(key, where, wanted))
+        for cell in own:
+            lists[cell] |= {key: b"" for key, theirs in told.items() if not theirs[cell]}
+        return [one for cell in own for one in self._differences(own[cell], lists[cell])]
 
     def _is_crowded(self, where: Range, replies: dict[bytes, wire.Digests]) -> bool:
         if where.bits + _SPLIT_BITS > MAX_RANGE_BITS:
@@ -93,15 +137,15 @@ class Comparison:
         return refused and self._doubtful_splits >= 0
 
     async def _list(self, key: bytes, where: Range, cells: list[int]) -> dict[int, tuple[bytes, bytes | None]]:
-        reply = await self._sources.ask(key, wire.GetHeads(where, cells), wire.Heads, len(cells) * _CELL_BYTES)
-        edges = where.edges(CELL_BITS)
+        reply_bytes = len(cells) * _CELL_BYTES if where.bits < MAX_RANGE_BITS else 0
+        reply = await self._sources.ask(key, wire.GetHeads(where, cells), wire.Heads, reply_bytes)
         if (
             not reply
             or len(reply.cells) != len(cells)
             or sum(map(len, reply.cells)) > MAX_RANGE_FILES * wire.HEAD_BYTES
             or not all(
-                edges[cell] <= index < edges[cell + 1]
-                for cell, packed in zip(cells, reply.cells, strict=True)
+                lo <= index < hi
+                for (lo, hi), packed in zip(map(where.cell_edges, cells), reply.cells, strict=True)
                 for index, _ in table.unpack(packed)
             )
         ):
@@ -112,7 +156,8 @@ class Comparison:
     def _differences(self, own: bytes, lists: dict[bytes, bytes]) -> list[Difference]:
         """Of one cell. Sources that have no list here announced this server's own."""
         heads = {packed: dict(table.unpack(packed)) for packed in {own, *lists.values()}}
-        differing = {index for other in heads.values() for index, _ in other.items() ^ heads[own].items()}
+        apart = operator.sub if self._only_theirs else operator.xor
+        differing = {index for other in heads.values() for index, _ in apart(other.items(), heads[own].items())}
         by_source = {key: heads[lists.get(key, own)] for key in self._sources.remaining}
         return [
             Difference(index, heads[own].get(index, b""), {key: of.get(index, b"") for key, of in by_source.items()})

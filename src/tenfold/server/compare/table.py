@@ -1,20 +1,19 @@
 """This server's heads, as it shows them to fellow holders."""
 
 import asyncio
-import hashlib
-from bisect import bisect_left
 from collections.abc import AsyncIterator, Iterable, Iterator
 from functools import cache
-from itertools import chain, pairwise
 
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.file.summary import LOST, Summary, has_votes, is_ahead, is_news
+from tenfold.protocol.file.summary import Summary, has_votes, is_ahead, is_news
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import compare_messages as wire
-from tenfold.protocol.wire.compare_messages import CELL_BITS, DIGEST_BYTES, HEAD_BYTES, MAX_RANGE_FILES, Range
+from tenfold.protocol.wire.compare_messages import DIGEST_BYTES, HEAD_BYTES, Range
 from tenfold.protocol.wire.message import Message
 from tenfold.server.limits.memory import memory_bytes
+from tenfold.store.digests import digest as digest
+from tenfold.store.digests import pack as pack
 from tenfold.store.store import Store
 
 Head = tuple[bytes, bytes]
@@ -30,16 +29,8 @@ def _page_cache_bytes() -> int:
     return memory_bytes() // 2
 
 
-def digest(data: bytes) -> bytes:
-    return hashlib.sha256(data).digest()[:DIGEST_BYTES] if data else b""
-
-
 def digest_of_all(digests: Iterable[bytes]) -> bytes:
     return digest(b"".join(one or bytes(DIGEST_BYTES) for one in digests))
-
-
-def pack(heads: Iterable[Head]) -> bytes:
-    return b"".join(chain.from_iterable(heads))
 
 
 def unpack(packed: bytes) -> Iterator[Head]:
@@ -61,16 +52,18 @@ def may_be_news(store: Store, index: bytes, theirs: bytes, share: int) -> bool:
     return store.shares(index) != {share} and Summary.unpack(theirs).sequence >= max(Summary.unpack(own).floor, 1)
 
 
-async def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
-    """How many files a range has, and the packed heads of each of its cells unless there are too many."""
-    edges = where.edges(CELL_BITS)
-    heads = await store.list_all(edges[0], edges[-1], MAX_RANGE_FILES + 1)
-    if len(heads) > MAX_RANGE_FILES:
-        return len(heads), []
-    if lost := {index: LOST for index in store.lost if edges[0] <= index < edges[-1]}:
-        heads = sorted((dict(heads) | lost).items())
-    cuts = (bisect_left(heads, (edge,)) for edge in edges)
-    return len(heads), [pack(heads[start:stop]) if start < stop else b"" for start, stop in pairwise(cuts)]
+def unsettled(store: Store, group: Group, *, with_copies: bool = False) -> list[bytes]:
+    """A group's files that are not `is_settled`, which includes all that are wanting or have votes."""
+    return store.unsettled(*Range(group.bits, group.prefix).edges(), with_copies=with_copies)
+
+
+def with_votes(store: Store, group: Group) -> list[bytes]:
+    return store.with_votes(*Range(group.bits, group.prefix).edges())
+
+
+def with_share(store: Store, group: Group, share: int) -> list[bytes]:
+    lo, hi = Range(group.bits, group.prefix).edges()
+    return store.with_share(lo, hi, share)
 
 
 async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[Head]:
@@ -96,10 +89,10 @@ async def answer(store: Store, boot: int, question: wire.Question) -> Message:
                 states.append(wire.pack_state(state))
                 size += len(states[-1])
         return wire.States(boot, states)
-    files, cells = await cells_of(store, question.range)
     if isinstance(question, wire.GetDigests):
-        digests = list(map(digest, cells))
+        files, digests = await store.digests.of(question.range)
         return wire.Digests(boot, files, [] if digest_of_all(digests) == question.own else digests)
-    if not cells or len(set(question.cells)) < len(question.cells):
+    lists = await store.digests.lists(question.range, question.cells)
+    if lists is None or len(lists) < len(question.cells):
         raise Refusal(Reason.TOO_LARGE, "that is too many files to list")
-    return wire.Heads(boot, [cells[cell] for cell in question.cells])
+    return wire.Heads(boot, [lists[cell] for cell in question.cells])

@@ -4,19 +4,23 @@ Shares that wait to be freed, spare copies and copies made ahead of a planned mo
 holder charges for the same share, so counting them would charge it twice.
 """
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from msgspec.structs import replace
 
 from tenfold.base.tasks import Tasks
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
-from tenfold.server.compare import table
+from tenfold.protocol.wire.compare_messages import Range
 from tenfold.server.membership import Membership
 from tenfold.store.store import PAYER_BYTES, Store, StoreError
+
+_FILES_A_TURN = 2048
 
 
 def _waived(state: FileState, slot: int) -> Counter[bytes]:
@@ -32,8 +36,9 @@ class _Waiver:
 
     slot: int
     charges: Counter[bytes] = field(default_factory=Counter)
-    counted_up_to: bytes | None = b""
-    """The last storage index, or None once all are counted."""
+    counted_below: bytes = b""
+    unread: set[bytes] = field(default_factory=set)
+    """The files below that whose rows have yet to be read."""
 
 
 class Ledger:
@@ -55,7 +60,7 @@ class Ledger:
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
         """Call it with every change to a file."""
         for group, waiver in self._waivers.items():
-            if group.holds(index) and (waiver.counted_up_to is None or index <= waiver.counted_up_to):
+            if group.holds(index) and index < waiver.counted_below and index not in waiver.unread:
                 waiver.charges.update(_waived(new, waiver.slot))
                 waiver.charges.subtract(_waived(old, waiver.slot))
 
@@ -82,12 +87,15 @@ class Ledger:
         await self._counting.close()
 
     async def _count(self, group: Group, waiver: _Waiver) -> None:
+        """Nearly all files are counted from their heads, a part of the group in each turn of the event loop."""
+        part_bits = (self._store.totals(group.lo, group.hi).files // _FILES_A_TURN).bit_length()
         with suppress(StoreError):
-            async for index, _ in table.scan(self._store, group):
-                shares = self._store.shares(index)
-                if waiver.slot not in shares and (charge := self._store.charge(index)):
-                    waiver.charges.update(dict([charge]))
-                elif shares - {waiver.slot}:
+            for lo, hi in pairwise(Range(group.bits, group.prefix).edges(part_bits)):
+                charges, waiver.unread = self._store.charges_without(lo, hi, waiver.slot)
+                waiver.charges.update(charges)
+                waiver.counted_below = hi
+                for index in sorted(waiver.unread):
                     waiver.charges.update(_waived(await self._store.peek(index), waiver.slot))
-                waiver.counted_up_to = index
-            waiver.counted_up_to = None
+                    waiver.unread.remove(index)
+                    await asyncio.sleep(0)
+                await asyncio.sleep(0)
