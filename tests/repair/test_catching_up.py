@@ -207,7 +207,7 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
 SLOW_START = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends before its window has widened")
 
 
-@pytest.mark.parametrize("mebibytes", [pytest.param(8, marks=SLOW_START), 12])
+@pytest.mark.parametrize("mebibytes", [pytest.param(6, marks=SLOW_START), 12])
 @simulated(converges=False)
 async def test_a_rebuild_keeps_little_in_flight_while_it_would_delay_members(world, mebibytes):
     device = world.device()
