@@ -8,7 +8,7 @@ from datetime import datetime, timedelta
 import pytest
 from playwright.sync_api import expect
 
-from tenfold.client.directory.databases import SQLITE_MAGIC
+from tenfold.base.database_files import SQLITE_MAGIC
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.format.deed import Role

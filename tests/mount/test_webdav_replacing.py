@@ -14,7 +14,7 @@ import fsspec
 import pytest
 
 import tenfold
-from tenfold.client.directory.databases import SQLITE_MAGIC
+from tenfold.base.database_files import SQLITE_MAGIC
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.path import GridPath
 from tenfold.frontends.webdav.gate import Gate

@@ -8,9 +8,9 @@ import sys
 import duckdb
 import pytest
 
+from tenfold.base import database_files
 from tenfold.errors import UnavailableError
 from tenfold.frontends.sync.acting.steps import Steps
-from tenfold.frontends.sync.disk import databases
 from tests.mount.conftest import start_mount  # noqa: F401
 from tests.mount.mounting import needs_fuse
 
@@ -61,7 +61,7 @@ async def upgraded(a, b, synced, monkeypatch):
     """An earlier release has synced a log."""
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
     with monkeypatch.context() as earlier:
-        earlier.delitem(databases._SIDE_FILES, ".wal"), earlier.delitem(databases._LOGS, ".wal")
+        earlier.delitem(database_files._SIDE_FILES, ".wal"), earlier.delitem(database_files._LOGS, ".wal")
         await a.once_in_process(), await b.once_in_process()
 
 
@@ -126,7 +126,7 @@ def test_duckdb_refuses_a_log_that_its_database_has_taken_in(a):
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
     log = (a / "d.db.wal").read_bytes()
     query(a / "d.db", "INSERT INTO t VALUES (2)"), (a / "d.db.wal").write_bytes(log)
-    assert databases.names_its_checkpoint(log)
+    assert database_files.names_its_checkpoint(log)
     with pytest.raises(duckdb.IOException, match="checkpoint"):
         duckdb.connect(a / "d.db")
 
@@ -138,7 +138,7 @@ async def test_a_log_that_could_be_played_twice_goes_before_its_database_is_save
 
     seen, old = [], (a / "d.db").read_bytes()
     query(a / "d.db", "INSERT INTO t VALUES (2)")
-    monkeypatch.setattr(databases, "names_its_checkpoint", lambda start: False)
+    monkeypatch.setattr("tenfold.frontends.sync.acting.steps.names_its_checkpoint", lambda start: False)
     monkeypatch.setattr(Steps, "_remove_remote", remove)
     await a.once_in_process()
     assert seen == [old] and (root / "d.db").open().read() == (a / "d.db").read_bytes()

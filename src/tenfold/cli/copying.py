@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from typing import NamedTuple
 
+from tenfold.base.database_files import LOG_INDEX, database_of
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
 from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
@@ -20,7 +21,6 @@ from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.databases import LOG_INDEX, database_of
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError

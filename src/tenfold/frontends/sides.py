@@ -10,17 +10,12 @@ one file are ordered, so exactly one claim wins. The mark is never changed: a da
 
 import enum
 
+from tenfold.base.database_files import SQLITE_MAGIC, is_wal_database
 from tenfold.client.api.file import File
-from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.client.write.draft import Draft
 from tenfold.errors import RefusedError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-
-MAGIC = SQLITE_MAGIC
-START_BYTES = 19
-"""So much of a file tells whether it is a database, and in which mode. See https://sqlite.org/fileformat.html."""
-_WAL_MODE = b"\2"
 
 
 class Side(enum.Enum):
@@ -64,10 +59,6 @@ def check_not_folders(draft: Draft) -> None:
         raise RefusedError("this SQLite database belongs to synced folders; copy it to change it on a mount")
 
 
-def is_wal_database(start: bytes) -> bool:
-    return start.startswith(MAGIC) and start[START_BYTES - 1 : START_BYTES] == _WAL_MODE
-
-
 def needs_claim(start: bytes, *, exclusive: bool) -> bool:
     """Whether a program that gets such a lock may begin a log. In WAL mode it commits under a shared one."""
-    return is_wal_database(start) or (exclusive and start.startswith(MAGIC))
+    return is_wal_database(start) or (exclusive and start.startswith(SQLITE_MAGIC))

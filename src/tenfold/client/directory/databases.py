@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import AsyncIterator, Container
 from contextlib import asynccontextmanager, nullcontext, suppress
 
+from tenfold.base.database_files import LOGS, SQLITE_MAGIC, database_of, starts_database
 from tenfold.client.api.file import File
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.entry import Entry, Kind
@@ -20,23 +21,12 @@ from tenfold.client.local.source import Data, can_seek
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, UnavailableError, vouched
 from tenfold.format.caps import WriteCap
 
-SQLITE_MAGIC = b"SQLite format 3\0"
-_DUCKDB_MAGIC, _DUCKDB_OFFSET = b"DUCK", 8
-LOGS = "-journal", "-wal", ".wal", ".wal.checkpoint", ".wal.recovery"
-"""The endings of their names."""
-LOG_INDEX = "-shm"
-"""SQLite makes this anew from the log."""
 _PATIENCE_S = 3.0
 _PAUSE_S = 0.25
 
 
 class DatabaseError(RefusedError):
     """It concerns only one database and its logs."""
-
-
-def database_of(name: str) -> str:
-    """The name beside which this one would be a log or its index, if any."""
-    return next((name.removesuffix(ending) for ending in (*LOGS, LOG_INDEX) if name.endswith(ending)), "")
 
 
 async def is_database(file: File | Revision) -> bool:
@@ -114,7 +104,3 @@ async def _has_content(session: Session, log: Entry) -> bool:
     with suppress(NotFoundError), vouched():
         return bool(log.cap and log.kind is Kind.FILE and any(await session.file(log.cap).read(0, len(SQLITE_MAGIC))))
     return False
-
-
-def starts_database(start: bytes) -> bool:
-    return start == SQLITE_MAGIC or start[_DUCKDB_OFFSET:][: len(_DUCKDB_MAGIC)] == _DUCKDB_MAGIC

@@ -21,6 +21,7 @@ from functools import cached_property
 from itertools import product
 from typing import TYPE_CHECKING, NamedTuple
 
+from tenfold.base.database_files import LOG_INDEX, LOGS
 from tenfold.base.times import show_time
 from tenfold.client.api.file import File
 from tenfold.client.directory import databases
@@ -232,7 +233,7 @@ class Plan:
         for parent, old in [step for step in self.top.under() if step[0].only and step[1].revision]:
             if await was_or_is_database(self._session, old.revision, None) or await self._is_database_now(old):
                 had_name = await self._names.entry(parent.entry, old.entry.name, self._time_us)
-                for name in (old.entry.name + ending for ending in (*databases.LOGS, databases.LOG_INDEX)):
+                for name in (old.entry.name + ending for ending in (*LOGS, LOG_INDEX)):
                     self._beside.add(fold(name))
                     entry = None if self._terms.version else await self._names.entry(parent.entry, name, self._time_us)
                     if not (entry or self._terms.version or had_name) and (now := await _now_at(parent.path / name)):
@@ -248,14 +249,14 @@ class Plan:
     async def _sort_logs(self, step: tuple[Old, Old]) -> None:
         """A database that stays as it is keeps the logs that it has. One that is not of that very time gets none."""
         parent, old = step
-        keys = [fold(old.entry.name + ending) for ending in (*databases.LOGS, databases.LOG_INDEX)]
+        keys = [fold(old.entry.name + ending) for ending in (*LOGS, LOG_INDEX)]
         then = [its for key in keys if (its := parent.by_key.get(key)) and its.entry.kind is Kind.FILE]
         now = [item for key in keys if (item := self._items.get((parent.cap, key)))]
         if not ((then or now) and await was_or_is_database(self._session, old.revision, old.cap)):
             return
         for its in then:
             its.is_log = True
-        if any(one.doubt or one.problem for one in (old, *then) if not one.entry.name.endswith(databases.LOG_INDEX)):
+        if any(one.doubt or one.problem for one in (old, *then) if not one.entry.name.endswith(LOG_INDEX)):
             for its in then:
                 parent.children.remove(its)
                 self._left_out.append(Change(Action.SKIP, str(its.path), "it may not fit its database's version"))

@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from fcntl import F_WRLCK
 
+from tenfold.base.database_files import LOCK_BYTES
 from tenfold.client.directory.names import fold
 from tenfold.errors import TenfoldError
 from tenfold.frontends.mount.channel import Channel, process_of
@@ -17,8 +18,7 @@ from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import LAST_BYTE
 
-_SQLITES_LAST_BYTE = (1 << 30) + 511
-_LOGS = {"-journal": _SQLITES_LAST_BYTE, "-wal": _SQLITES_LAST_BYTE, ".wal": LAST_BYTE}
+_LOGS = {"-journal": LOCK_BYTES[-1], "-wal": LOCK_BYTES[-1], ".wal": LAST_BYTE}
 """By the ending of its name, where the lock ends under which SQLite or DuckDB removes a log."""
 
 

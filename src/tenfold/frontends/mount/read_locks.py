@@ -11,7 +11,8 @@ lock guards other files, as that of an empty file must, so such a lock is refuse
 import errno
 from contextlib import suppress
 
-from tenfold.client.directory.databases import LOG_INDEX, is_database
+from tenfold.base.database_files import LOCK_BYTES, LOG_INDEX
+from tenfold.client.directory.databases import is_database
 from tenfold.client.directory.lease import TERM_S
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot, Stat
@@ -24,8 +25,6 @@ from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.handles import Handle
 from tenfold.frontends.mount.ranges import Lock
-
-_SQLITES_FIRST_BYTE = 1 << 30
 
 
 async def show_lease(handle: Handle) -> None:
@@ -56,7 +55,7 @@ class ReadLocks:
     async def version_to_lock(self, handle: Handle, lock: Lock) -> Snapshot | None:
         """The newest one, unless it may be half of a change."""
         newest = await handle.shared.current()
-        if not (newest.size or lock.first >= _SQLITES_FIRST_BYTE or handle.node.entry.name.endswith(LOG_INDEX)):
+        if not (newest.size or lock.first >= LOCK_BYTES.start or handle.node.entry.name.endswith(LOG_INDEX)):
             raise os_error(errno.ENOLCK)
         lease = revealed(LEASE, newest.header.section(Tag.LEASE), handle.shared.file.cap)
         if not lease or await _is_database(handle):

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
 
-from tenfold.client.directory import databases
+from tenfold.base.database_files import LOG_INDEX, LOGS
 from tenfold.client.directory.background.chores import Chore, ended
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
@@ -132,7 +132,7 @@ async def _read_tree(session: Session, top: Entry) -> int:
 async def _would_be_lost(rows: Rows, entry: Entry) -> bool:
     """Whether a temporary file is the only name of some content, and no log of a file beside it."""
     session = rows.session
-    for ending in *databases.LOGS, databases.LOG_INDEX:
+    for ending in *LOGS, LOG_INDEX:
         if entry.name.endswith(ending) and await rows.stored(fold(entry.name.removesuffix(ending))):
             return False
     with suppress(NotFoundError):

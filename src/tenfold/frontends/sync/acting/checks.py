@@ -4,7 +4,16 @@ import asyncio
 import os
 from collections.abc import Container
 
-from tenfold.client.directory.databases import starts_database
+from tenfold.base.database_files import (
+    DUCKDB_LOGS,
+    SQLITE_MAGIC,
+    database_of,
+    has_whole_pages,
+    is_side_file,
+    may_start_database,
+    side_files_of,
+    starts_database,
+)
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.errors import DeletedError
@@ -53,10 +62,8 @@ class Checks:
 
     def no_side_file(self, step: Step) -> None:
         """Of a log that an earlier release has synced, only the deletion travels. Its database is not sent with it."""
-        if step.path.endswith(databases.DUCKDB_LOGS) and databases.is_companion(
-            place := self._local.on_disk(step.path)
-        ):
-            is_needed = step.do in (Do.REMOVE_LOCAL, Do.MOVE_LOCAL) and databases.has_lock(databases.database_of(place))
+        if step.path.endswith(DUCKDB_LOGS) and databases.is_companion(place := self._local.on_disk(step.path)):
+            is_needed = step.do in (Do.REMOVE_LOCAL, Do.MOVE_LOCAL) and databases.has_lock(database_of(place))
             if is_needed or step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH):
                 raise ChangedError(databases.IN_LOG)
 
@@ -112,7 +119,7 @@ class Checks:
     async def spent_logs(self, path: str) -> dict[str, Entry]:
         """The logs that an earlier release has synced, and that the folder's database has since taken in."""
         logs = {}
-        for at in (path + ending for ending in databases.DUCKDB_LOGS):
+        for at in (path + ending for ending in DUCKDB_LOGS):
             was, log, place = self._folder.record.synced.get(at), self._remote.entries.get(at), self._local.on_disk(at)
             is_gone = was and not os.path.lexists(place) and databases.is_companion(place)
             if is_gone and was and log and log.cap and identity_of(log.cap) == was.remote.identity:
@@ -133,8 +140,8 @@ class Checks:
         assert step.synced
         start = databases.start_of(self._local.on_disk(step.path)) if step.do is Do.SEND else None
         size = step.synced.local.size
-        there = None if start == sides.MAGIC else await databases.start_if_writable(self._grid, entry, size)
-        if sides.MAGIC in (start, there):
+        there = None if start == SQLITE_MAGIC else await databases.start_if_writable(self._grid, entry, size)
+        if SQLITE_MAGIC in (start, there):
             await self._remote.check_shared(step.path, entry)
             file = self._grid.file(entry.write_cap)
             if sides.side_of(Header.parse((await file.stat()).header)) is not Side.MOUNTS:
@@ -142,21 +149,21 @@ class Checks:
             if await sides.claim(file, Side.FOLDERS) is Side.MOUNTS:
                 raise MountsDatabaseError(step)
         elif (
-            databases.may_be_database(start)
+            may_start_database(start)
             or starts_database(there or b"")
-            or (step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name)))
+            or (step.do is not Do.SEND and await self._remote.has_any(step.path, side_files_of(entry.name)))
         ):
             await self.idle_on_grid(step.path, entry, spent)  # It may be in its first transaction.
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
-        if not (database := databases.database_of(path)):
+        if not (database := database_of(path)):
             return False
         await self._remote.check_shared(path, entry)
         start = await databases.start_on_grid(self._grid, entry)
         here = databases.start_of(self._local.on_disk(database))
         there = await databases.start_on_grid(self._grid, self._remote.entries.get(database))
-        if found := any(databases.is_side_file(path, start, database_start) for database_start in (here, there)):
+        if found := any(is_side_file(path, start, database_start) for database_start in (here, there)):
             self._remote.leave_out(path, entry)
         return found
 
@@ -166,13 +173,13 @@ class Checks:
             await self.own_database(step, entry)
         elif step.do is Do.REMOVE_REMOTE:
             for path in step.below:
-                if (was := self._folder.record.synced.get(path)) and databases.has_whole_pages(was.local.size):
+                if (was := self._folder.record.synced.get(path)) and has_whole_pages(was.local.size):
                     await self.own_database(
                         Step(step.do, path, None, was.remote, was), self._remote.entry(path, was.remote)
                     )
         elif entry.kind is Kind.DIRECTORY:
             below = map(self._folder.record.synced.__getitem__, self._folder.record.synced.under(step.path))
-            paged = {was.remote.identity for was in below if databases.has_whole_pages(was.local.size)}
+            paged = {was.remote.identity for was in below if has_whole_pages(was.local.size)}
             if await databases.is_any_leased(self._grid, entry, paged):
                 raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
 

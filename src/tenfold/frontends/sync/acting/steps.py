@@ -20,6 +20,7 @@ from typing import IO, cast
 from msgspec.structs import replace
 
 from tenfold.base import system
+from tenfold.base.database_files import may_start_database, names_its_checkpoint
 from tenfold.base.system import attributes
 from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
@@ -208,7 +209,7 @@ class Steps:
             logs = await self._check.spent_logs(step.path)
             await self._check.own_database(step, entry, logs.values())
             for path, log in logs.items():  # One that DuckDB would refuse stays until the database is saved.
-                if not databases.names_its_checkpoint(await databases.start_on_grid(self._grid, log) or b""):
+                if not names_its_checkpoint(await databases.start_on_grid(self._grid, log) or b""):
                     synced = self._record.synced[path]
                     await self._remove_remote(Step(Do.REMOVE_REMOTE, path, None, synced.remote, synced))
             if self._remote.is_hard_linked(entry):
@@ -565,7 +566,7 @@ class Steps:
         fetched = self._fetched(step.path, entry, place if mine else None)
         async with self._asking_for_old(step) as is_on_grid, fetched as (incoming, theirs, remote):
             is_last = bool(mine and not await is_on_grid and not await _starts_with(incoming, mine))
-            if theirs.size and databases.may_be_database(databases.start_of(incoming)):
+            if theirs.size and may_start_database(databases.start_of(incoming)):
                 # It was fetched between transactions if none is under way now, and it has not changed since.
                 await self._check.idle_on_grid(step.path, entry)
                 with self._remote.doubting(remote.identity):

@@ -1,7 +1,7 @@
 """SQLite and DuckDB databases, which are whole only while no program is at work on them.
 
 SQLite says that by its locks, and after a crash by what its side files hold. Those belong to the programs of one
-device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
+device: beside another device's copy, they would be played into it.
 The same holds for DuckDB and its `.wal`.
 
 On the grid a folder changes only the databases that belong to folders. See `frontends/sides.py`.
@@ -11,10 +11,26 @@ import os
 from collections.abc import Container
 from contextlib import suppress
 
+from tenfold.base.database_files import (
+    DUCKDB_LOGS,
+    INDEX_LOCK_BYTES,
+    LOCK_BYTES,
+    LOG_INDEX,
+    SQLITE_MAGIC,
+    START_BYTES,
+    WALS,
+    database_of,
+    has_whole_pages,
+    is_duckdb,
+    is_live,
+    is_side_file,
+    is_wal_database,
+    side_files_of,
+    starts_database,
+)
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.databases import starts_database
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -24,7 +40,6 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.frontends.masked_caps import LEASE, revealed
-from tenfold.frontends.sides import MAGIC, START_BYTES, is_wal_database
 from tenfold.frontends.sync.disk.content import open_file
 from tenfold.frontends.sync.disk.system import is_locked
 
@@ -42,75 +57,10 @@ STRAY_LOG = (
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
-DUCKDB_LOGS = ".wal", ".wal.checkpoint", ".wal.recovery"
-"""The second has the commits that are made during a checkpoint, and the third joins the two after a crash."""
-WALS = "-wal", *DUCKDB_LOGS
-_LOGS = {
-    "-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
-    "-journal": (bytes.fromhex("d9d505f920a163d7"),),
-    **dict.fromkeys(DUCKDB_LOGS, (bytes.fromhex("6400626500"),)),
-}
-"""How each starts while the database needs it. SQLite empties or zeroes a finished one."""
-_SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
-_NAMES_CHECKPOINT = slice(6, 8), b"\x66\0"
-"""The field with which a DuckDB log begins to say which database and checkpoint it follows."""
-_SMALLEST_PAGE_BYTES = 512
-_LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
-_SHM_LOCK_BYTES = range(120, 129)
-
-
-def database_of(name: str) -> str:
-    """The database whose side file would have this name or path, if there could be one."""
-    database = name.removesuffix(ending) if (ending := _ending_of(name)) else ""
-    return database if os.path.basename(database) else ""
-
-
-def _ending_of(name: str) -> str:
-    return next(filter(name.endswith, _SIDE_FILES), "")
-
-
-def side_files_of(name: str) -> list[str]:
-    return [name + ending for ending in _SIDE_FILES]
-
-
-def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
-    """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
-    if (start or b"").startswith(_SIDE_FILES[ending := _ending_of(name)]):
-        return True
-    if ending in DUCKDB_LOGS:
-        return _is_duckdb(database_start) and not start
-    if database_start == MAGIC:
-        return True
-    if name.endswith("-journal") and start == bytes(len(MAGIC)):
-        return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
-    return _is_blank(database_start) and _is_blank(start)
-
 
 def stays_synced(path: str, synced: Container[str]) -> bool:
     """Earlier releases synced DuckDB's log as any file. It stays in the record, so that its deletion is sent."""
     return path.endswith(DUCKDB_LOGS) and path in synced
-
-
-def names_its_checkpoint(start: bytes) -> bool:
-    """Whether DuckDB refuses to play this log into a later state of its database. Its older releases do not."""
-    return start[_NAMES_CHECKPOINT[0]] == _NAMES_CHECKPOINT[1]
-
-
-def may_be_database(start: bytes | None) -> bool:
-    return starts_database(start or b"") or _is_blank(start)
-
-
-def _is_duckdb(start: bytes | None) -> bool:
-    return start != MAGIC and starts_database(start or b"")
-
-
-def has_whole_pages(size: int) -> bool:
-    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
-
-
-def _is_blank(start: bytes | None) -> bool:
-    """As both files are during a database's first transaction."""
-    return start is not None and not any(start[:8])
 
 
 # ---- In the folder ----
@@ -119,12 +69,12 @@ def _is_blank(start: bytes | None) -> bool:
 def start_of(place: str) -> bytes | None:
     if os.path.isfile(place):
         with suppress(OSError), open_file(place) as file:
-            return file.read(len(MAGIC))
+            return file.read(len(SQLITE_MAGIC))
     return None
 
 
 def is_database(place: str) -> bool:
-    return start_of(place) == MAGIC
+    return start_of(place) == SQLITE_MAGIC
 
 
 def is_in_wal_mode(place: str) -> bool:
@@ -149,12 +99,11 @@ def remove_spent_side_files(place: str) -> None:
 
 def is_unfinished(place: str) -> bool:
     """Whether this is a database that lacks a commit, or holds what is not committed."""
-    return is_locked(place, _LOCK_BYTES, by_readers=False) or any(map(is_live_log, side_files_of(place)))
+    return is_locked(place, LOCK_BYTES, by_readers=False) or any(map(is_live_log, side_files_of(place)))
 
 
 def is_live_log(place: str) -> bool:
-    """Whether this side file holds something that would be played into its database."""
-    return (start_of(place) or b"").startswith(_LOGS.get(_ending_of(place), ()))
+    return is_live(place, start_of(place))
 
 
 def has_commits_in_log(place: str) -> bool:
@@ -164,7 +113,7 @@ def has_commits_in_log(place: str) -> bool:
 def check_no_stray_log(place: str) -> None:
     """Before a file gets this name. A database that is gone may have left its log, or still be open."""
     for side in side_files_of(place):
-        if is_live_log(side) or (side.endswith("-shm") and is_locked(side, _SHM_LOCK_BYTES, by_readers=True)):
+        if is_live_log(side) or (side.endswith(LOG_INDEX) and is_locked(side, INDEX_LOCK_BYTES, by_readers=True)):
             kind = "DuckDB" if side.endswith(DUCKDB_LOGS) else "SQLite"
             raise PathError(
                 f"{os.path.basename(side)!r} is left from another {kind} database, and would damage this one;"
@@ -179,8 +128,8 @@ def is_in_use(place: str) -> bool:
 
 def has_lock(place: str) -> bool:
     """Of either kind. DuckDB locks the whole file for as long as it has it open, and opens its log only to write."""
-    is_whole = is_locked(place, range(1), by_readers=True) and _is_duckdb(start_of(place))
-    return is_whole or is_locked(place, _LOCK_BYTES, by_readers=True)
+    is_whole = is_locked(place, range(1), by_readers=True) and is_duckdb(start_of(place))
+    return is_whole or is_locked(place, LOCK_BYTES, by_readers=True)
 
 
 def is_any_locked(directory: str) -> bool:
@@ -195,7 +144,7 @@ def is_any_locked(directory: str) -> bool:
 async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     if entry and entry.cap and entry.kind is Kind.FILE:
         with suppress(NotFoundError), vouched():
-            return await grid.file(entry.cap).read(0, len(MAGIC))
+            return await grid.file(entry.cap).read(0, len(SQLITE_MAGIC))
     return None
 
 
@@ -210,9 +159,10 @@ async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry, spent: 
 
 async def live_log_on_grid(grid: Grid, holder: Directory, name: str, spent: Container[Entry] = ()) -> str:
     """The name of one that would be played into a database of this name, if there is any but those that are `spent`."""
-    for (ending, starts), log in zip(_LOGS.items(), await holder.get_each([name + end for end in _LOGS]), strict=True):
-        if log not in spent and (await start_on_grid(grid, log) or b"").startswith(starts):
-            return name + ending
+    names = [name + ending for ending in (*WALS, "-journal")]
+    for log, entry in zip(names, await holder.get_each(names), strict=True):
+        if entry not in spent and is_live(log, await start_on_grid(grid, entry)):
+            return log
     return ""
 
 

@@ -9,10 +9,10 @@ import zlib
 from collections.abc import Container, Iterator
 from pathlib import Path
 
+from tenfold.base.database_files import DUCKDB_LOGS
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.content import stamp_of
-from tenfold.frontends.sync.disk.databases import DUCKDB_LOGS
 from tenfold.frontends.sync.leaving_out.ignoring import Rules, read_lists
 from tenfold.frontends.sync.reporting.health import printable
 from tenfold.frontends.sync.trees import TOP, child_of

@@ -12,13 +12,13 @@ from itertools import product
 from stat import S_IXUSR
 
 from tenfold.base import system
+from tenfold.base.database_files import WALS
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.unshare import ancestry
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.frontends.sync.disk.databases import WALS
 from tenfold.frontends.sync.grid.changes import HINT_DIGITS
 from tenfold.frontends.sync.grid.share import RemovedError
 from tenfold.frontends.sync.leaving_out.ignoring import Rules

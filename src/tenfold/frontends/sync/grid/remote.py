@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 from tenfold.base import system
+from tenfold.base.database_files import database_of
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -25,7 +26,6 @@ from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
-from tenfold.frontends.sync.disk.databases import database_of
 from tenfold.frontends.sync.grid.changes import ChangeLogs
 from tenfold.frontends.sync.grid.grid_tree import GridTree, Listed, identity_of, is_link, node_of
 from tenfold.frontends.sync.grid.share import ElsewhereError, Name, RemovedError, Share, lost_of, names_on

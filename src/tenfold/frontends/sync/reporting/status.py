@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from tenfold.base import system
+from tenfold.base.database_files import WALS, database_of
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import (
     BadInputError,
@@ -193,8 +194,8 @@ def describe(
             is_unsent = path and has_changed(node, synced[path].local if path in synced else None)
             if is_unsent and not is_within(path, not_synced):
                 unsent[path] = Do.SEND.value
-        elif path.endswith(databases.WALS) and _lacks_commits(tree, databases.database_of(path)):
-            waits = waits | {databases.database_of(path): databases.IN_LOG}
+        elif path.endswith(WALS) and _lacks_commits(tree, database_of(path)):
+            waits = waits | {database_of(path): databases.IN_LOG}
     waits = unsent | waits
     for path, to in moved_out(local, {path: synced[path].local for path in sorted(gone, reverse=True)}).items():
         is_sure = os.path.lexists(tree.on_disk(to)) and name_of(path) in name_of(to)

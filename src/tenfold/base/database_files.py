@@ -1,0 +1,93 @@
+"""How SQLite and DuckDB name, begin and lock their files. See https://sqlite.org/fileformat.html.
+
+A database's *side files* are its logs and the index of its log. The programs find each by the ending of its name.
+"""
+
+import os
+
+SQLITE_MAGIC = b"SQLite format 3\0"
+START_BYTES = 19
+"""So much of a file tells whether it is a database, and in which mode."""
+_WAL_MODE = b"\2"
+_DUCKDB_MAGIC, _DUCKDB_OFFSET = b"DUCK", 8
+
+DUCKDB_LOGS = ".wal", ".wal.checkpoint", ".wal.recovery"
+"""The second has the commits that are made during a checkpoint, and the third joins the two after a crash."""
+WALS = "-wal", *DUCKDB_LOGS
+LOGS = "-journal", *WALS
+LOG_INDEX = "-shm"
+"""SQLite makes this anew from the log."""
+_LOGS = {
+    "-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
+    "-journal": (bytes.fromhex("d9d505f920a163d7"),),
+    **dict.fromkeys(DUCKDB_LOGS, (bytes.fromhex("6400626500"),)),
+}
+"""How each starts while the database needs it. SQLite empties or zeroes a finished one."""
+_SIDE_FILES = _LOGS | {LOG_INDEX: ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
+_NAMES_CHECKPOINT = slice(6, 8), b"\x66\0"
+"""The field with which a DuckDB log begins to say which database and checkpoint it follows."""
+_SMALLEST_PAGE_BYTES = 512
+LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
+INDEX_LOCK_BYTES = range(120, 129)
+
+
+def starts_database(start: bytes) -> bool:
+    return start == SQLITE_MAGIC or start[_DUCKDB_OFFSET:][: len(_DUCKDB_MAGIC)] == _DUCKDB_MAGIC
+
+
+def is_wal_database(start: bytes) -> bool:
+    return start.startswith(SQLITE_MAGIC) and start[START_BYTES - 1 : START_BYTES] == _WAL_MODE
+
+
+def is_live(name: str, start: bytes | None) -> bool:
+    """Whether this side file holds something that would be played into its database."""
+    return (start or b"").startswith(_LOGS.get(_ending_of(name), ()))
+
+
+def database_of(name: str) -> str:
+    """The database whose side file would have this name or path, if there could be one."""
+    database = name.removesuffix(ending) if (ending := _ending_of(name)) else ""
+    return database if os.path.basename(database) else ""
+
+
+def _ending_of(name: str) -> str:
+    return next(filter(name.endswith, _SIDE_FILES), "")
+
+
+def side_files_of(name: str) -> list[str]:
+    return [name + ending for ending in _SIDE_FILES]
+
+
+def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
+    """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
+    if (start or b"").startswith(_SIDE_FILES[ending := _ending_of(name)]):
+        return True
+    if ending in DUCKDB_LOGS:
+        return is_duckdb(database_start) and not start
+    if database_start == SQLITE_MAGIC:
+        return True
+    if name.endswith("-journal") and start == bytes(len(SQLITE_MAGIC)):
+        return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
+    return _is_blank(database_start) and _is_blank(start)
+
+
+def names_its_checkpoint(start: bytes) -> bool:
+    """Whether DuckDB refuses to play this log into a later state of its database. Its older releases do not."""
+    return start[_NAMES_CHECKPOINT[0]] == _NAMES_CHECKPOINT[1]
+
+
+def may_start_database(start: bytes | None) -> bool:
+    return starts_database(start or b"") or _is_blank(start)
+
+
+def is_duckdb(start: bytes | None) -> bool:
+    return start != SQLITE_MAGIC and starts_database(start or b"")
+
+
+def has_whole_pages(size: int) -> bool:
+    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
+
+
+def _is_blank(start: bytes | None) -> bool:
+    """As both files are during a database's first transaction."""
+    return start is not None and not any(start[:8])
