@@ -9,7 +9,7 @@ import asyncio
 import re
 import struct
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
 from typing import NamedTuple
@@ -28,6 +28,10 @@ _FIRST_FIELDS = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
 """Those that release 0.7.0 knows. A table has the others apart, so that a server can go back to it."""
 _CARD = struct.Struct(_FIRST_FIELDS.format + "QI")
 _MORE_BYTES = _CARD.size - _FIRST_FIELDS.size
+_DIGEST_AT = struct.calcsize(f"<32sIIIB{ANCHOR_BYTES}s32sQQQ")
+_DIGEST = struct.Struct(f"<32s{_DIGEST_AT - 32}xI{_CARD.size - _DIGEST_AT - 4}x")
+"""A card's file and digest."""
+_SUMMED_RANGES = 256
 _BUCKET_BITS = 12
 _FRAME_BYTES = 64 << 10
 _SLACK_BYTES = 16 << 10
@@ -127,6 +131,8 @@ class Archive:
         self._volume = volume
         self._cards: dict[int, bytearray] = {}
         self._card_count = 0
+        self._digest_sums: dict[tuple[int, int], list[int]] = {}
+        """Of the ranges that have been asked about."""
         self._generations = sorted({int(match[1]) for match in map(_TABLE.fullmatch, names) if match})
         self._table_bytes = 0
         self._is_begun = False
@@ -166,6 +172,33 @@ class Archive:
                     if lo <= int.from_bytes(card.file[:2]) < hi and card.owner.startswith(owner):
                         yield card
                 await self._volume.breathe()
+
+    def digest_sums(self, lo: int, hi: int) -> list[int]:
+        """For each last byte of an index, the XOR of the digests in a range of `cards`. It is kept up to date."""
+        if (lo, hi) not in self._digest_sums:
+            if len(self._digest_sums) >= _SUMMED_RANGES:
+                self._digest_sums.clear()
+            sums = self._digest_sums[lo, hi] = [0] * 256
+            for cards in self._buckets(lo, hi):
+                for index, digest in _DIGEST.iter_unpack(cards):
+                    if lo <= index[0] << 8 | index[1] < hi:
+                        sums[index[-1]] ^= digest
+        return self._digest_sums[lo, hi]
+
+    def digests(self, lo: int, hi: int, last_bytes: Collection[int]) -> dict[bytes, int]:
+        """By file, for those in that range whose indexes end in one of these bytes. No other card is unpacked."""
+        is_wanted, found = bytes(byte in last_bytes for byte in range(256)), {}
+        for cards in self._buckets(lo, hi) if last_bytes else ():
+            marks, at = cards[31 :: _CARD.size].translate(is_wanted), -1
+            while (at := marks.find(1, at + 1)) >= 0:
+                index, digest = _DIGEST.unpack_from(cards, at * _CARD.size)
+                if lo <= index[0] << 8 | index[1] < hi:
+                    found[index] = digest
+        return found
+
+    def _buckets(self, lo: int, hi: int) -> Iterator[bytearray]:
+        numbers = range(lo >> 16 - _BUCKET_BITS, (hi - 1 >> 16 - _BUCKET_BITS) + 1)
+        return filter(None, map(self._cards.get, numbers))
 
     @asynccontextmanager
     async def changing(self, index: bytes) -> AsyncIterator[None]:
@@ -211,6 +244,9 @@ class Archive:
 
     def _count(self, card: Card, sign: int) -> None:
         self._card_count += sign
+        for (lo, hi), sums in self._digest_sums.items():
+            if lo <= card.file[0] << 8 | card.file[1] < hi:
+                sums[card.file[-1]] ^= card.digest
         account = self.accounts.setdefault(card.owner, Account())
         account.quota_bytes = max(account.quota_bytes, card.quota_bytes)
         account.kept_bytes += sign * card.kept_bytes

@@ -118,12 +118,12 @@ class Holds:
         """With those that only an unconfirmed save has replaced."""
         return [*keeping.to_hold(await self._store.peek(index)), *(copy for copy, _ in self.unshelved(index))]
 
-    async def digests(self, group: Group) -> dict[bytes, int]:
-        """For each file, the digest of its whole versions, whether they are on the shelf or still held."""
-        found = {card.file: card.digest async for card in self._archive.cards(group.lo, group.hi)}
+    def digests(self, group: Group) -> dict[bytes, int]:
+        """For each file, the digest of the whole versions that have yet to be put on the shelf."""
+        found = {}
         for index in filter(group.holds, self.waiting | self.stuck):
             held = {Kept.of(copy.header, *ending) for copy, ending in self.unshelved(index) if not copy.missing}
-            found[index] = found.get(index, 0) ^ digest_of(held)
+            found[index] = digest_of(held)
         return found
 
     def ranked(self, index: bytes) -> list[tuple[Rank, Copy]]:

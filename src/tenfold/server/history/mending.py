@@ -11,27 +11,26 @@ the files at which it keeps failing, and why.
 
 import asyncio
 import math
-from collections.abc import Iterable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from tenfold.base.tasks import Tasks, until_one_ends
 from tenfold.base.waiting import together, wait
-from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.gathering import FetchError
-from tenfold.protocol.file import holding, keeping
+from tenfold.protocol.file import keeping
 from tenfold.protocol.file.danger import ROUTINE, SAVABLE
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.quorums import WRITE_QUORUM
-from tenfold.protocol.file.summary import is_settled
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import features
 from tenfold.protocol.wire.history_messages import (
     BINS,
-    DIGEST_BYTES,
     MAX_DIGESTS,
     CompareKept,
     KeptCustody,
@@ -41,9 +40,9 @@ from tenfold.protocol.wire.history_messages import (
 )
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
-from tenfold.server.compare import table
 from tenfold.server.history.custody import Custodian
 from tenfold.server.history.dating import Dating
+from tenfold.server.history.digests import Digests
 from tenfold.server.history.holds import SETTLE_S
 from tenfold.server.history.keeper import REVIEW_S, Keeper
 from tenfold.server.history.lists import KeptList, UnreadError
@@ -59,6 +58,8 @@ from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 COMPARE_S = 5.0, 3600.0
 """A group's comparisons are twice as far apart each time, within these bounds."""
+_CALM_S = 60.0
+"""A group is calm once they are this far apart."""
 MAX_WANTED = 1 << 15
 """A later comparison finds the rest."""
 FUTILE_TRIES = 8
@@ -79,6 +80,8 @@ class CurrentShares(Protocol):
     def is_put_off(self, seat: Seat) -> bool: ...
 
     def is_coming(self, index: bytes) -> bool: ...
+
+    def coming(self, seat: Seat) -> Iterable[bytes]: ...
 
     def is_fetching(self, index: bytes) -> bool: ...
 
@@ -262,7 +265,7 @@ class Mender:
         now, seats = self._now(), self._membership.held()
         self._compared = {seat.group: self._compared.get(seat.group, (now, COMPARE_S[0] / 2)) for seat in seats}
         self._surveyed &= {(seat.group, seat.slot) for seat in seats}
-        for seat in seats:
+        for seat in (seat for seat in seats if not self.current.is_put_off(seat)):
             last_at, gap_s = self._compared[seat.group]
             is_due = now >= last_at + gap_s
             if is_first := (seat.group, seat.slot) not in self._surveyed and self._can_catch_up(seat):
@@ -272,17 +275,23 @@ class Mender:
                 is_due = now >= last_at + SETTLE_S
             if is_due and seat.group not in self._comparing and len(self._comparing) < WORKERS:
                 self._compared[seat.group] = now, min(2 * gap_s, COMPARE_S[1])
-                self._comparing.start(seat.group, self._survey(seat, is_first))
+                self._comparing.start(seat.group, self._survey(seat, is_first, is_calm=gap_s >= _CALM_S))
 
-    async def _survey(self, seat: Seat, is_first: bool) -> None:
-        place, heard = (seat.group, seat.slot), {self._peers.key}
-        own = await self._digests(seat.group)
-        request = CompareKept(seat.group, _bins(own))
+    async def _survey(self, seat: Seat, is_first: bool, *, is_calm: bool) -> None:
+        """A version is adopted only from three servers. So a file at which fewer differ is most likely one that they
+        lack, as when they have been away. It is left until the group `is_calm`, or else all would ask about it."""
+        place, heard, differing = (seat.group, seat.slot), {self._peers.key}, Counter[bytes]()
+        own = await Digests.of(self._store, self._holds, seat.group)
+        request, needed = CompareKept(seat.group, own.bins()), 1 if is_first or is_calm else NEEDED_SHARES
         if is_first:
-            self._want_undermined(own)
+            self._want_undermined(seat, own)
+
+        def take(files: list[bytes]) -> bool:
+            differing.update(files)
+            return all(self.want(index, is_backlog=is_first) for index in files if differing[index] >= needed)
 
         async def ask(key: bytes) -> None:
-            if await self._compare(key, request, own, is_first):
+            if await self._compare(key, request, take):
                 heard.add(key)
             if is_first and len(heard) >= WRITE_QUORUM:
                 self._surveyed.add(place)
@@ -290,32 +299,26 @@ class Mender:
         await together(map(ask, self._membership.present(seat.holders).values()), TOTAL_SHARES)
         self._wake.set()
 
-    async def _digests(self, group: Group) -> dict[bytes, int]:
-        """With the older copies beneath an unconfirmed or lost version, which no other repair would bring."""
-        found, today = await self._holds.digests(group), (self._holds.now_s() + holding.SLACK_S) // holding.DAY_S
-        async for index, summary in table.scan(self._store, group):
-            if not is_settled(summary):
-                state = await self._store.peek(index)
-                for copy in state.copies:
-                    if copy.day < today and copy.header.version < max(state.floor(), state.high):
-                        found[index] = found.get(index, 0) ^ int.from_bytes(copy.header.id[-DIGEST_BYTES:])
-        return found
-
-    def _want_undermined(self, files: Iterable[bytes]) -> None:
+    def _want_undermined(self, seat: Seat, own: Digests) -> None:
         """A digest does not show that a pack is gone, or the copy on which a file's versions lie."""
-        verify = self._archive.is_short
+        if verify := self._archive.is_short:
+            files = list(own.files(range(BINS)))
+        else:
+            doubted = {*filter(seat.group.holds, self._wanted), *self.current.coming(seat)}
+            files = sorted(doubted.intersection(own.files({index[-1] for index in doubted})))
         for index in files:
-            if (verify or index in self._wanted or self.current.is_coming(index)) and self.want(index, is_backlog=True):
+            if self.want(index, is_backlog=True):
                 self._wanted[index].verify |= verify
 
-    async def _compare(self, key: bytes, request: CompareKept, own: Mapping[bytes, int], is_first: bool) -> bool:
-        """Whether every file that differs there is now wanted."""
+    async def _compare(self, key: bytes, request: CompareKept, take: Callable[[list[bytes]], bool]) -> bool:
+        """Whether every file that differs there has been taken."""
         for _ in range(MAX_WANTED // MAX_DIGESTS * TOTAL_SHARES):
             if not isinstance(reply := await self._peers.ask(key, request, ANSWER_S), KeptDigests):
                 return False
-            differing = (index for index, digest in reply.files if own.get(index, 0) != digest)
-            if not all(self.want(index, is_backlog=is_first) for index in differing if request.group.holds(index)):
-                return False
+            if theirs := {index: digest for index, digest in reply.files if request.group.holds(index)}:
+                own = (await Digests.of(self._store, self._holds, request.group)).files({one[-1] for one in theirs})
+                if not take([index for index, digest in theirs.items() if own.get(index, 0) != digest]):
+                    return False
             if len(reply.files) < MAX_DIGESTS:
                 return True
             request = CompareKept(request.group, request.bins, reply.files[-1][0])
@@ -324,11 +327,9 @@ class Mender:
     async def compare(self, peer: Connection, request: CompareKept) -> KeptDigests:
         if peer.admission.role != Role.SERVER:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
-        own = await self._digests(request.group)
-        pairs = enumerate(zip(_bins(own), request.bins, strict=True))
-        differing = {at // DIGEST_BYTES for at, (one, other) in pairs if one != other}
-        files = (file for file in own.items() if file[0][-1] in differing and file[0] > request.after)
-        return KeptDigests(sorted(files)[:MAX_DIGESTS])
+        own = await Digests.of(self._store, self._holds, request.group)
+        files = own.files(own.differing_bins(request.bins)).items()
+        return KeptDigests(sorted(file for file in files if file[0] > request.after)[:MAX_DIGESTS])
 
     async def scrub(self, index: bytes) -> tuple[int, Mapping[int, int] | None]:
         """Reads all that a file has on the shelf. Returns how many bytes those were, and what it uses now if it can."""
@@ -454,10 +455,3 @@ class Mender:
             self._unsynced.append((index, want))
             if want.again:
                 self.want(index)
-
-
-def _bins(digests: Mapping[bytes, int]) -> bytes:
-    bins = [0] * BINS
-    for index, digest in digests.items():
-        bins[index[-1]] ^= digest
-    return b"".join(digest.to_bytes(DIGEST_BYTES) for digest in bins)
