@@ -109,7 +109,8 @@ class Storm:
             stand_ins = {slot: key for slot, key in enumerate(view.servers) if key != before[slot]}
             self.holders += [*live, *stand_ins.values()]
             away = TOTAL_SHARES - len(live)
-            start_s = max(NOTICED_S, succession.grace_s(away) + 2 * service.TICK_S) + danger.patience_s(away)
+            start_s = max(NOTICED_S, succession.grace_s(away) + 2 * service.TICK_S)
+            start_s += danger.patience_s(away, grid.files_per_group)
             start_s += NOTICED_S * (len(live) < READ_QUORUM)  # Spare copies, since nobody can be admitted.
             for _ in range(options.samples):
                 index, sources, tasks = rng.randbytes(32), live.copy(), list[Task]()

@@ -22,15 +22,23 @@ ROUTINE = LAST_SHARE + 1
 RANKS = ROUTINE + 1
 FEW_FILES = 32
 """A holder that lacks more than this many is rebuilding, and has not just missed some saves."""
-PATIENCE_S = (18 * 3600.0, 18 * 3600.0, 18 * 3600.0, 120.0)
-"""How long a stand-in puts off copying, by the number of its group's own servers that are away. With four, it does not.
+REBOOT_S = 120.0
+"""Many servers that vanish together have most likely lost power. Copying would only keep them from coming back."""
+PATIENCE_S = (18 * 3600.0, 18 * 3600.0, 18 * 3600.0, REBOOT_S)
+"""How long a stand-in puts off copying, by the number of its group's own servers that are away.
 
 Rebuilding a full server's shares takes about two days, so copying for one that is off for the night would be wasted.
 """
 
 
-def patience_s(away: int) -> float:
-    return PATIENCE_S[away] if away < len(PATIENCE_S) else 0.0
+def patience_s(away: int, files: float) -> float:
+    return max(PATIENCE_S[away] if away < len(PATIENCE_S) else 0.0, quiet_s(away, files))
+
+
+def quiet_s(away: int, files: float) -> float:
+    """How long a stand-in does not even look for what it lacks. It acts at once if the group has few files, which are
+    cheap to copy, or if it has no share to spare."""
+    return REBOOT_S if files > FEW_FILES and TOTAL_SHARES - away > NEEDED_SHARES else 0.0
 
 
 def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:

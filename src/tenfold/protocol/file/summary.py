@@ -33,6 +33,8 @@ class Summary(NamedTuple):
 
 
 _EXISTS, _CURRENT, _WANTING, _VOTED, _JUDGED = 1, 2, 4, 8, 16
+_HEADLESS = 32
+"""Only a notice is known, as on a stand-in that has missed a write. That is no deletion, which comes with a header."""
 
 
 def summarize(state: FileState) -> bytes:
@@ -55,6 +57,7 @@ def summarize(state: FileState) -> bytes:
     current = bool(complete) and held >= floor and (not floor.sequence or _has_readable(state, complete, floor))
     wanting = held < floor or bool(state.doubts) or len(complete) < len(state.copies)
     flags |= _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
+    flags |= _HEADLESS * (bool(floor.sequence) and not newest)
     return _PACKED.pack(digest, floor.sequence, held.sequence, held.id, flags)
 
 
@@ -90,7 +93,7 @@ def is_settled(summary: bytes) -> bool:
 
 def is_deleted(summary: Summary) -> bool:
     """Whether it may stand for a final deletion, which outranks any number."""
-    return bool(summary.floor) and not summary.flags & _EXISTS
+    return bool(summary.floor) and not summary.flags & (_EXISTS | _HEADLESS)
 
 
 def is_ahead(one: bytes, other: bytes) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,7 +11,8 @@ from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file import danger
-from tenfold.protocol.file.summary import Summary, is_ahead, is_wanting
+from tenfold.protocol.file.quorums import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.file.summary import Summary, is_ahead, is_current, is_wanting
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.compare_messages import MAX_CHANGED, Changed, Noted
@@ -22,6 +23,8 @@ from tenfold.server.compare.sources import Sources
 from tenfold.server.limits.budget import REQUEST_FILES, Chore
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
+from tenfold.server.repair.patience import Patience
+from tenfold.server.repair.tallies import Tallies
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import StoreError
 
@@ -56,7 +59,8 @@ class _Progress:
 class Reviews:
     """A review compares a whole group with its other holders. Between reviews, their feeds say what has changed."""
 
-    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed) -> None:
+    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed, patience: Patience, tallies: Tallies) -> None:
+        self._patience, self._tallies = patience, tallies
         self._store = shares.store
         self._now = shares.peers.host.now
         self._started_at = self._now()
@@ -160,7 +164,7 @@ class Reviews:
 
     def _is_due(self, seat: Seat, progress: _Progress) -> bool:
         now, present = self._now(), list(self._membership.present(seat.holders).values())
-        if now < progress.rested_at or not self.is_under_way(seat):
+        if now < progress.rested_at or not self.is_under_way(seat) or self._patience.is_quiet(seat):
             return False
         if progress.strangers.intersection(present):
             return True
@@ -175,30 +179,43 @@ class Reviews:
         cost = len(seat.holders) + tally_of(self._store, seat.group).files / REQUEST_FILES
         await self._membership.budget.turn(Chore.REPAIR, cost)  # Ahead of the jobs, which it ranks.
         started_at, present = self._now(), self._membership.present(seat.holders)
+        is_routine = 0 < progress.due_at <= started_at
         progress.present, progress.due_at = list(present.values()), started_at + REVIEW_S
-        untold: set[bytes] = set()
+        asked, untold = progress.present if is_routine else self._stocked(seat, progress.present), set[bytes]()
 
         async def take(differences: list[Difference]) -> None:
-            for at in range(0, len(differences), _FILES_A_TURN):
-                some = differences[at : at + _FILES_A_TURN]
+            wanted = list(filter(self._cannot_wait, differences)) if self._patience.puts_off(seat) else differences
+            for at in range(0, len(wanted), _FILES_A_TURN):
+                some = wanted[at : at + _FILES_A_TURN]
                 await self._membership.budget.turn(Chore.REPAIR, len(some))
                 if not all(self._queue(some, progress.slot, present)):
                     self.repeat(seat.group)
             # This server's feed began at its start, so they may not have heard what it took just before that.
-            for key in progress.present:
+            for key in asked:
                 if key in progress.strangers and key not in untold and not await self._tell(key, differences):
                     untold.add(key)
 
         with suppress(StoreError):
-            answered = set(await self.compare(seat.group, progress.present, take)) - untold
-            progress.strangers = progress.strangers.union(progress.present) - answered
+            failed = set(asked).difference(await self.compare(seat.group, asked, take)) | untold
+            progress.strangers = progress.strangers.difference(progress.present) | failed
             progress.reviewed = True
-            async for index, summary in table.scan(self._store, seat.group):
-                if is_wanting(summary) and (index, progress.slot) not in self._jobs.jobs:
+            for index in table.unsettled(self._store, seat.group, with_copies=self._patience.puts_off(seat)):
+                if is_wanting(table.summary_of(self._store, index)) and (index, progress.slot) not in self._jobs.jobs:
                     self._jobs.want(index, progress.slot, danger.ROUTINE)
         failed = progress.strangers.intersection(progress.present)
         progress.failing_since = min(progress.failing_since, started_at) if failed else math.inf
         progress.rested_at = self._now() + min(_REST_S + max(0, self._now() - progress.failing_since) / 4, REVIEW_S)
+
+    def _stocked(self, seat: Seat, keys: Sequence[bytes]) -> Sequence[bytes]:
+        """Without the holders that would differ at nearly every file. They look for themselves, and the hourly review
+        asks them too."""
+        stocked = [key for key in keys if not self._tallies.has_next_to_nothing(seat, key)]
+        return stocked if len(stocked) >= READ_QUORUM else keys
+
+    def _cannot_wait(self, difference: Difference) -> bool:
+        """For a stand-in that puts its copying off. `Patience.holds_back` would end the jobs of the other files."""
+        is_safe = max(Counter(filter(is_current, difference.theirs.values())).values(), default=0) >= WRITE_QUORUM
+        return not is_safe or bool(self._store.shares(difference.file))
 
     async def compare(self, group: Group, keys: Sequence[bytes], take: Take) -> list[bytes]:
         """Returns those that answered throughout."""

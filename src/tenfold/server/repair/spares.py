@@ -17,6 +17,7 @@ from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import WORKERS
 from tenfold.server.repair.mender import MEND_S
 from tenfold.server.repair.review import Reviews
+from tenfold.server.repair.tallies import Tallies
 from tenfold.store.store import StoreError
 
 STUCK_S = 15.0
@@ -27,10 +28,10 @@ REPEAT_S = 600.0
 class Spares:
     """The lowest holder that is left asks, file by file, just as `tenfold repair` does."""
 
-    def __init__(self, membership: Membership, reviews: Reviews) -> None:
+    def __init__(self, membership: Membership, reviews: Reviews, tallies: Tallies) -> None:
         self._membership = membership
         self._contacts = membership.contacts
-        self._reviews = reviews
+        self._reviews, self._tallies = reviews, tallies
         self._due_at: dict[tuple[Group, int], float] = {}
         """By group and number of absent holders, since each further one shortens the wait."""
         self._keepers: dict[Group, dict[int, bytes]] = {}
@@ -40,8 +41,8 @@ class Spares:
         now, due_at = self._contacts.host.now(), {}
         for seat in self._membership.seats():
             if away := len(self._absent_slots(seat)):
-                case = seat.group, away
-                due_at[case] = self._due_at.get(case, now + max(STUCK_S, patience_s(away)))
+                case, files = (seat.group, away), self._tallies.files_in(seat)
+                due_at[case] = self._due_at.get(case, now + max(STUCK_S, patience_s(away, files)))
                 if due_at[case] <= now:
                     due_at[case] = now + REPEAT_S
                     self._tasks.start(seat.group, self._place(seat))

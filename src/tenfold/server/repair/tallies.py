@@ -54,6 +54,11 @@ class Tallies:
         own = tally_of(self._store, seat.group).files
         return own if seat.witness or not told else max(own, median_low(told))
 
+    def has_next_to_nothing(self, seat: Seat, key: bytes) -> bool:
+        """Whether a fellow holder says that it has few of a large group's shares."""
+        tally, files = self._tallies.get(key, {}).get(seat.group), self.files_in(seat)
+        return bool(tally and files > danger.FEW_FILES and tally.current < files / 8)
+
     def backlog(self, seats: Iterable[Seat]) -> Backlog:
         """The shares that it lacks are taken to be as large as those that it has."""
         files = sum(max(0, self.files_in(seat) - tally_of(self._store, seat.group).current) for seat in seats)

@@ -133,7 +133,8 @@ class Bases:
                 self._admit(state, base, 0, 0)
             except Refusal:
                 return state  # An owner could call any version saved. Repair asks the other holders.
-        self._shares.needs.put_nowait(Need(header.index, awaited=bool(request.base)))
+        # Only an older copy is worth the hurry: until that is merged, its unchanged chunks cannot be served.
+        self._shares.needs.put_nowait(Need(header.index, awaited=bool(request.base and state.copies)))
         return begun, _empty(base, request.share)
 
     def with_empty_saved(self, known: Iterable[Header], header: Header, share: int, state: FileState) -> Step:
