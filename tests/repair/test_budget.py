@@ -46,10 +46,19 @@ async def test_credit_shrinks_as_members_wait_and_only_minimums_are_left_before_
 
 @simulated(servers=0, converges=False)
 async def test_the_most_urgent_chore_gets_the_credit_and_every_other_its_minimum(world):
-    spent = await rates(budget_of(world, 0), [Chore.SCRUB, Chore.REPAIR, Chore.MEMBERSHIP, Chore.RESCUE])
+    spent = await rates(budget_of(world, 0), [Chore.SCRUB, Chore.REPAIR, Chore.HISTORY, Chore.RESCUE])
     assert spent[Chore.RESCUE] > 0.9 * MOST_PER_S
-    for chore in Chore.MEMBERSHIP, Chore.REPAIR, Chore.SCRUB:
+    for chore in Chore.HISTORY, Chore.REPAIR, Chore.SCRUB:
         assert LEAST_PER_S[chore] <= spent[chore] + 1e-6 <= LEAST_PER_S[chore] + 20
+
+
+@pytest.mark.parametrize("wait_s", [0, PROMPT_S], ids=["prompt", "late"])
+@simulated(servers=0, converges=False)
+async def test_votes_go_before_shares_which_still_never_stop(world, wait_s):
+    shares = [Chore.RESCUE, Chore.REPAIR, Chore.HISTORY]
+    spent = await rates(budget_of(world, wait_s), [*shares, Chore.MEMBERSHIP])
+    assert spent[Chore.MEMBERSHIP] > 0.9 * max(LEAST_PER_S[Chore.MEMBERSHIP], spent.total())
+    assert all(spent[chore] for chore in shares)
 
 
 @simulated(servers=0, converges=False)

@@ -140,7 +140,7 @@ async def test_a_stand_in_copies_once_the_holder_is_really_gone_even_if_it_resta
     for step, copied in (0.6, False), (0.5, True):
         stand_ins[0].kill()
         for server in stand_ins:
-            server.skew_s += step * patience_s(2)
+            server.skew_s += step * patience_s(2, files=1)
         stand_ins[0].start()
         await asyncio.sleep(20)
         assert [bool(await head(server, file)) for server in stand_ins] == [copied] * 2

@@ -18,6 +18,7 @@ MAX_LISTED = 4 * MAX_VERSIONS
 BINS = 256
 DIGEST_BYTES = 4
 MAX_DIGESTS = 16384
+MAX_BATCH_FILES = 16
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
 Proof = Annotated[bytes, msgspec.Meta(max_length=96)]
@@ -33,6 +34,12 @@ class GetKept(Message):
     with_held: bool = False
     """Those that are only held, and the copies that have yet to be replaced."""
     proof: Proof = b""
+
+
+class GetKeptOfFiles(Message):
+    """From a server, once protocol-6 is on: a GetKept `with_held` for each of these."""
+
+    files: Annotated[list[Key], msgspec.Meta(max_length=MAX_BATCH_FILES)]
 
 
 class GetKeptHeaders(Message):
@@ -59,6 +66,8 @@ class MendKept(Message):
     """Those that a former holder wants to free. It is answered by KeptCustody instead."""
     is_erased: bool = False
     """To a former holder instead: ask what has been erased. Done then means that it owes the group no history."""
+    nights: Annotated[tuple[Nights, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
+    """For each of the `versions`, the midnights that are to be passed on. A holder that has them all asks nobody."""
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -101,6 +110,11 @@ class KeptVersions(Message):
     current: Annotated[tuple[Current, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
 
 
+class KeptOfFiles(Message):
+    lists: Annotated[list[KeptVersions | None], msgspec.Meta(max_length=MAX_BATCH_FILES)]
+    """In the order asked for. One that is too long, or was refused, has to be asked for by itself."""
+
+
 class KeptHeaders(Message):
     headers: Annotated[list[bytes], msgspec.Meta(max_length=MAX_HEADERS)]
 
@@ -126,5 +140,5 @@ class KeptCustody(Message):
     """For each, the midnights for which it has all of that share on its disk."""
 
 
-HistoryRequest = GetKept | GetKeptHeaders | CompareKept | MendKept
-HistoryReply = KeptVersions | KeptHeaders | KeptDigests | KeptLacking | KeptCustody
+HistoryRequest = GetKept | GetKeptOfFiles | GetKeptHeaders | CompareKept | MendKept
+HistoryReply = KeptVersions | KeptOfFiles | KeptHeaders | KeptDigests | KeptLacking | KeptCustody

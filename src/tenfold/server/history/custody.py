@@ -39,6 +39,15 @@ class Custodian:
     async def close(self) -> None:
         await self._reading.close()
 
+    async def has_all(self, index: bytes, wanted: Mapping[bytes, Nights]) -> bool:
+        """Whether it lists each version whole, for those midnights. Nothing is read back."""
+        slot, copies = self._membership.seat(index).slot, (await self._store.load(index)).copies
+        current = {(copy.header.id, copy.share): vouching.since(copy.day) for copy in copies if not copy.missing}
+        own, now_s = await self._whole(index) | current, self._holds.now_s()
+        return all(
+            (one, slot) in own and not vouching.falls_short(own[one, slot], wanted[one], now_s) for one in wanted
+        )
+
     async def verdicts(
         self, index: bytes, versions: Sequence[bytes], excuses: Mapping[bytes, Custody], within_s: float
     ) -> KeptCustody | None:

@@ -88,7 +88,7 @@ class Giver:
         own = {copy.header.version: vouching.since(copy.day) for copy in copies}
         if not (own := {one: nights for one, nights in own.items() if self._falls_short(NO_NIGHTS, nights)}):
             return None
-        verdicts, taken = await self._ask(view.servers[share], index, share, [one.id for one in own][:MAX_LISTED])
+        verdicts, taken = await self._ask(view.servers[share], index, share, {one.id: own[one] for one in own})
         if isinstance(verdicts, Holdup):
             return verdicts
         owed = await self._owed_holds(index, share, view, own, taken)
@@ -98,7 +98,7 @@ class Giver:
         if not (own := await self._versions(index, share)):
             return None
         holder, erased_below = view.servers[share], 0
-        verdicts, taken = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
+        verdicts, taken = await self._ask(holder, index, share, {one: own[one].nights for one in own})
         held = {one: kept.nights for one, kept in own.items() if self._falls_short(NO_NIGHTS, kept.nights)}
         fates = dict[bytes, Fate]()
         if not isinstance(verdicts, Holdup):
@@ -168,7 +168,7 @@ class Giver:
         except FetchError:
             return Version(MAX_SEQUENCE + 1, b"")
         if headers:
-            _, taken = await self._ask(view.servers[share], index, share, [one.id for one in headers][:MAX_LISTED])
+            _, taken = await self._ask(view.servers[share], index, share, {one.id: wanted[one.id] for one in headers})
             headers = [one for one in headers if self._falls_short(taken.get(one.id, NO_NIGHTS), wanted[one.id])]
         return max((header.version for header in headers), default=above)
 
@@ -219,10 +219,12 @@ class Giver:
         return found
 
     async def _ask(
-        self, holder: bytes, index: bytes, share: int, own: list[bytes]
+        self, holder: bytes, index: bytes, share: int, wanted: Mapping[bytes, Nights]
     ) -> tuple[dict[bytes, Custody] | Holdup, dict[bytes, Nights]]:
         """Its verdicts, and the midnights for which it has each version."""
-        reply = await self._peers.ask(holder, MendKept(index, versions=tuple(own)), ANSWER_S)
+        own = tuple(wanted)[:MAX_LISTED]
+        request = MendKept(index, versions=own, nights=tuple(map(wanted.__getitem__, own)))
+        reply = await self._peers.ask(holder, request, ANSWER_S)
         if isinstance(reply, KeptCustody) and reply.share == share:
             verdicts = dict(zip(own, reply.verdicts, strict=False))
             return verdicts, dict(zip(verdicts, reply.nights, strict=False))

@@ -24,13 +24,15 @@ from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file import keeping
-from tenfold.protocol.file.danger import ROUTINE, SAVABLE
+from tenfold.protocol.file.danger import FEW_FILES, ROUTINE, SAVABLE
 from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.file.holding import Nights
 from tenfold.protocol.file.quorums import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import features
 from tenfold.protocol.wire.history_messages import (
     BINS,
+    MAX_BATCH_FILES,
     MAX_DIGESTS,
     CompareKept,
     KeptCustody,
@@ -40,6 +42,7 @@ from tenfold.protocol.wire.history_messages import (
 )
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.history.batching import Batches
 from tenfold.server.history.custody import Custodian
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.digests import Digests
@@ -68,6 +71,7 @@ _BACKLOG_TICK_S = 0.5
 ANSWER_S = 20.0
 _REPORT_S = 5.0
 _FILE_COST = 12
+_BATCHED_FILE_COST = 6
 _MAX_RUNNING = 4 * WORKERS
 _THIN_TRIES = 2
 _EARLY_TRIES = 4
@@ -135,6 +139,7 @@ class Mender:
         self._unwritten: set[bytes] = set()
         """The files of the backlog that have been fetched, and that the disk has had no room to record."""
         self._custodian = Custodian(shares, membership, keeper.holds, self._verify)
+        self._batches = Batches(shares.peers)
         self._wake = asyncio.Event()
         membership.on_change(self._on_change)
         membership.on_roster(lambda _: self._wake.set())
@@ -207,6 +212,7 @@ class Mender:
         return seat.witness and has_quorum and not self.current.is_put_off(seat)
 
     async def close(self) -> None:
+        self._batches.close()
         await self._comparing.close()
         await self._running.close()
         await self._custodian.close()
@@ -219,7 +225,7 @@ class Mender:
 
     async def run(self) -> None:
         with suppress(StoreError), self._store.working_for(Urgency.REPAIR):
-            await until_one_ends(self._plan(), *(self._work() for _ in range(WORKERS)))
+            await until_one_ends(self._plan(), self._work())
 
     async def _plan(self) -> None:
         synced_at = self._now()
@@ -230,10 +236,10 @@ class Mender:
             if self._dating.unsearched_after is not None and len(self._wanted) < MAX_WANTED // 2:
                 self._running.start(self._dating, self._dating.search())
             now = self._now()
-            for index, want in self._wanted.items():
-                if want.due_at <= now and index not in self._mended:
-                    want.due_at = math.inf
-                    self._due.put_nowait(index)
+            due = (index for index, want in self._wanted.items() if want.due_at <= now and index not in self._mended)
+            for index in sorted(due):  # So a batch is of one group.
+                self._wanted[index].due_at = math.inf
+                self._due.put_nowait(index)
             is_idle = self._due.empty() and not self._mended
             if (self._unsynced and is_idle) or (
                 (self._unsynced or self._unwritten) and now >= synced_at + COMPARE_S[0]
@@ -252,12 +258,27 @@ class Mender:
         del self._unsynced[: len(mended)]
 
     async def _work(self) -> None:
+        """The files of a batch are started together, so that their questions leave together."""
+        room = asyncio.Semaphore(2 * MAX_BATCH_FILES)
         while True:
-            want = self._wanted.get(index := await self._due.get())
-            if want and self._membership.seat(index).share in self._store.shares(index):  # Or else nobody is asked.
-                await self._membership.budget.turn(Chore.HISTORY, _FILE_COST, SAVABLE if want.is_backlog else ROUTINE)
-            if index in self._wanted:
-                await self._start(index)
+            files = [await self._due.get()]
+            size, cost = (MAX_BATCH_FILES, _BATCHED_FILE_COST) if self._is_batching else (1, _FILE_COST)
+            files += [self._due.get_nowait() for _ in range(min(size - 1, self._due.qsize()))]
+            for _ in files:
+                await room.acquire()
+            here = (index for index in files if self._membership.seat(index).share in self._store.shares(index))
+            if wants := list(filter(None, map(self._wanted.get, here))):  # For the others, nobody is asked.
+                rank = SAVABLE if any(want.is_backlog for want in wants) else ROUTINE
+                await self._membership.budget.turn(Chore.HISTORY, cost * len(wants), rank)
+            for index in files:
+                if index in self._wanted:
+                    self._start(index).add_done_callback(lambda _: room.release())
+                else:
+                    room.release()
+
+    @property
+    def _is_batching(self) -> bool:
+        return len(self._wanted) > FEW_FILES and features.PROTOCOL_6 in self._membership.roster.features
 
     # ---- Finding what is missing ----
 
@@ -368,6 +389,11 @@ class Mender:
         if is_crowded and index not in self._mended:
             raise Refusal(Reason.BUSY, "too many files' earlier versions are being fetched")
         has_sat = self._membership.roster.has_sat(sender, self._membership.seat(index).group)
+        if has_sat and request.versions and len(request.nights) == len(request.versions) and index not in self._wanted:
+            wanted = dict(zip(request.versions, request.nights, strict=True))
+            if await self._has_all(index, wanted):
+                excuses = dict.fromkeys(wanted, Custody.LACKING)
+                return await self._custodian.verdicts(index, request.versions, excuses, _REPORT_S) or KeptLacking(0)
         want, ended = self._want(index), asyncio.Event()
         if request.verify:
             self._ask_to_verify(want)
@@ -387,6 +413,11 @@ class Mender:
             return KeptLacking(want.shortfall.versions if result else self._versions_in_hand())
         await self._holds.sync()
         return Done()
+
+    async def _has_all(self, index: bytes, wanted: Mapping[bytes, Nights]) -> bool:
+        with suppress(UnreadError):
+            return await self._custodian.has_all(index, wanted)
+        return False
 
     async def _excuse(self, index: bytes) -> Custody:
         copies = (await self._store.load(index)).copies
@@ -428,7 +459,8 @@ class Mender:
                 if verify:
                     want.shortfall.until, want.verified_at = 0, self._now()
                     await self._verify(index)
-                result = await self._rebuilder.rebuild(index, want.shortfall, list(want.givers))
+                batches = self._batches if self._is_batching else None
+                result = await self._rebuilder.rebuild(index, want.shortfall, list(want.givers), batches)
             except UnreadError:
                 self._holds.note_unread(index)
                 raise

@@ -34,6 +34,7 @@ from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.keeping import Ending, Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.server.history.batching import Batches
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lending import borrowed, lenders_elsewhere
@@ -137,13 +138,15 @@ class Rebuilder:
         self._peers, self._store, self._budget = shares.peers, shares.store, membership.budget
         self._turns = asyncio.Semaphore(_MAX_FETCHING)
 
-    async def rebuild(self, index: bytes, shortfall: Shortfall, givers: Collection[bytes]) -> Result:
+    async def rebuild(
+        self, index: bytes, shortfall: Shortfall, givers: Collection[bytes], batches: Batches | None
+    ) -> Result:
         seat = self._membership.seat(index)
         share, state = seat.share, await self._store.load(index)
         is_ready = shortfall.is_stalled or any(copy.share == share and not copy.missing for copy in state.copies)
         if share is None or not (is_ready or index in self._dating.late):
             return Result.EARLY
-        lists = VouchedLists(self._peers, index, state.floor().id)
+        lists = VouchedLists(self._peers, index, state.floor().id, batches)
         others = *seat.holders, *self._membership.former(index)
         await lists.ask_all(givers)
         await (lists.gather(state.head, others) if state.head else lists.ask_all(others))

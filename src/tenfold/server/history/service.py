@@ -3,10 +3,12 @@
 import asyncio
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from tenfold.base.tasks import Supervisor, stop
-from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, MendKept
+from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, GetKeptOfFiles, MendKept
 from tenfold.protocol.wire.message import Message
+from tenfold.server.history import batching
 from tenfold.server.history.erasures import Erasures
 from tenfold.server.history.giving import Giver
 from tenfold.server.history.keeper import Keeper
@@ -37,6 +39,7 @@ class History:
         self._tasks: list[asyncio.Task[None]] = []
         shares.store.ask_for_room = self.keeper.ask_for_room
         connections.handlers[GetKept] = self.reads.versions
+        connections.handlers[GetKeptOfFiles] = partial(batching.answer, self.reads.versions)
         connections.handlers[GetKeptHeaders] = self.reads.headers
         connections.handlers[CompareKept] = self.mender.compare
         connections.handlers[MendKept] = self._mend

@@ -1,6 +1,7 @@
 """What other servers hold of one file, and for which midnights. `protocol/file/vouching.py` has the rules."""
 
 from collections.abc import Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -10,17 +11,24 @@ from tenfold.protocol.file import vouching
 from tenfold.protocol.file.holding import NO_NIGHTS, Nights
 from tenfold.protocol.wire.history_messages import KeptVersions, Listed
 from tenfold.protocol.wire.message import Message
+from tenfold.server.history.batching import Batches
 
 
 class VouchedLists(Lists):
     """Its `offers` are only of history, which the writer has named and not erased."""
 
-    def __init__(self, peers: Peers, index: bytes, saved: bytes = b"") -> None:
+    def __init__(self, peers: Peers, index: bytes, saved: bytes = b"", batches: Batches | None = None) -> None:
         """`saved` is the id of the newest version that this server knows to be saved."""
         super().__init__(peers, index, with_held=True)
-        self._saved = saved
+        self._saved, self._batches = saved, batches
         self.holds: dict[bytes, Offer] = {}
         """The versions that some server holds, or has yet to replace."""
+
+    def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
+        if not self._batches:
+            return super().send(key, request, patient=patient)
+        self.expect(key)
+        self._batches.ask(key, self.index, partial(self.receive, key))
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, KeptVersions):

@@ -14,6 +14,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.danger import FEW_FILES, RANKS, ROUTINE, SAVABLE, expects_others
 from tenfold.protocol.membership.placement import Group
+from tenfold.server.repair.agreement import Agreement
 from tenfold.server.repair.passing import Passing
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.bases import CATCH_UP_S
@@ -78,6 +79,8 @@ class Job:
     queued: bool = False
     listed: bool = False
     """It was ranked from the holders' lists, and not by a guess."""
+    agreement: Agreement | None = None
+    """What the review that began it has found, until there is other news."""
     again: bool = False
     """There has been news since this run began."""
     news: Signal = field(default_factory=Signal)
@@ -109,13 +112,24 @@ class Jobs:
         self._express: dict[Job, asyncio.Task[None]] = {}
         self._closed = False
 
-    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0, listed: bool = False) -> Job | None:
+    def want(
+        self,
+        index: bytes,
+        share: int,
+        rank: int,
+        *,
+        after_s: float = 0.0,
+        listed: bool = False,
+        agreement: Agreement | None = None,
+    ) -> Job | None:
         """None if too many are waiting. Files below a quorum have more room. A review will find the rest again."""
         job = self.jobs.get((index, share))
         if not job:
             if len(self.jobs) >= MAX_JOBS * (1.5 if rank < SAVABLE else 1):
                 return None
-            job = self.jobs[index, share] = Job(index, share, rank)
+            job = self.jobs[index, share] = Job(index, share, rank, agreement=agreement)
+        elif not (job.agreement and agreement and job.agreement.summary == agreement.summary):
+            job.agreement = None
         job.listed |= listed
         job.rank, sooner = min(rank, job.rank), rank < job.rank
         if job.running:

@@ -3,11 +3,12 @@
 import asyncio
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
 from tenfold.base.tasks import Tasks
+from tenfold.base.waiting import together
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file import danger
@@ -22,6 +23,7 @@ from tenfold.server.compare.feed import Feed, tally_of
 from tenfold.server.compare.sources import Sources
 from tenfold.server.limits.budget import REQUEST_FILES, Chore
 from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.agreement import agreement_in
 from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
 from tenfold.server.repair.patience import Patience
 from tenfold.server.repair.tallies import Tallies
@@ -34,6 +36,9 @@ IN_FLIGHT_S = 1.0
 """Word of a save may overtake the save itself."""
 _REST_S = 2.0
 _RANGES_AT_ONCE = 2
+_FILES_AT_ONCE = 8
+_LISTED_FILES = 32
+"""Listing this many files that differ costs about as much as asking about one."""
 _COPY_TRIES = 3
 _FILES_A_TURN = 64
 """Of those that differ. Ranking one, and trying its job, costs about as much as a request."""
@@ -59,7 +64,9 @@ class _Progress:
 class Reviews:
     """A review compares a whole group with its other holders. Between reviews, their feeds say what has changed."""
 
-    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed, patience: Patience, tallies: Tallies) -> None:
+    def __init__(
+        self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed, patience: Patience, tallies: Tallies
+    ) -> None:
         self._patience, self._tallies = patience, tallies
         self._store = shares.store
         self._now = shares.peers.host.now
@@ -217,21 +224,31 @@ class Reviews:
         is_safe = max(Counter(filter(is_current, difference.theirs.values())).values(), default=0) >= WRITE_QUORUM
         return not is_safe or bool(self._store.shares(difference.file))
 
-    async def compare(self, group: Group, keys: Sequence[bytes], take: Take) -> list[bytes]:
-        """Returns those that answered throughout."""
+    async def compare(
+        self, group: Group, keys: Sequence[bytes], take: Take, files: Collection[bytes] = ()
+    ) -> list[bytes]:
+        """Returns those that answered throughout. If only a few `files` matter, it leaves out most others."""
         sources = Sources(self._membership.contacts, dict.fromkeys(keys), lambda left: 2 * len(left) > len(keys))
-        await Comparison(self._store, sources, take).run(group, self._turns, _RANGES_AT_ONCE)
+        comparison = Comparison(self._store, sources, take)
+        if 0 < len(files) * _LISTED_FILES < self._tallies.files_in(self._membership.seat_of(group)):
+            await together(map(comparison.run_for, files), _FILES_AT_ONCE)
+        else:
+            await comparison.run(group, self._turns, _RANGES_AT_ONCE)
         return list(sources.remaining)
 
     def _queue(self, differences: list[Difference], share: int, present: dict[int, bytes]) -> list[Job | None]:
-        ranked = []
+        ranked, agreements = [], {}
         for index, own, theirs in differences:
             unpacked = {packed: Summary.unpack(packed) for packed in theirs.values() if packed != own}
             if any(table.may_be_news(self._store, index, packed, share) for packed in unpacked):
                 unpacked[own] = Summary.unpack(own)
                 by_slot = {slot: unpacked[theirs[key]] for slot, key in present.items() if key in theirs}
                 ranked.append((danger.rank_among(index, share, by_slot, present), index))
-        return [self._jobs.want(index, share, rank, listed=True) for rank, index in sorted(ranked)]
+                agreements[index] = agreement_in(theirs, present) if len(differences) > danger.FEW_FILES else None
+        return [
+            self._jobs.want(index, share, rank, listed=True, agreement=agreements[index])
+            for rank, index in sorted(ranked)
+        ]
 
     async def _tell(self, key: bytes, differences: list[Difference]) -> bool:
         heads = [(index, own) for index, own, theirs in differences if key in theirs and is_ahead(own, theirs[key])]

@@ -215,12 +215,11 @@ class Surplus:
         seat = self._membership.seat_of(group)
         if not self._membership.is_absent(seat.holders[share]):
             await self._free_all(mark, seat.view, holdups)
-        left = []
-        async for index, _ in table.scan(self._store, group):
-            if share in self._store.shares(index):
-                left.append(index)
-                if seat.slot != NO_SLOT and await self._is_behind(index, seat.slot, share):
-                    self._jobs.want(index, seat.slot, LAST_SHARE)
+        left = table.with_share(self._store, group, share)
+        for index in left if seat.slot != NO_SLOT else ():
+            await asyncio.sleep(0)
+            if await self._is_behind(index, seat.slot, share):
+                self._jobs.want(index, seat.slot, LAST_SHARE)
         left += await self._with_history(mark)
         jobs = self._jobs.jobs.values()
         arriving = any(job.share == share and job.running and group.holds(job.index) for job in jobs)
@@ -262,10 +261,10 @@ class Surplus:
             if self._membership.departing:
                 holdups[index] = await self._hand_over(mark, view, index, covered)
 
-        if await self._reviews.compare(mark[0], [holder], note):
-            heads = {index: theirs.get(index, own) async for index, own in table.scan(self._store, mark[0])}
-            files = [index for index in heads if mark[1] in self._store.shares(index)] + await self._with_history(mark)
-            await together((free(index, heads.get(index, b"")) for index in dict.fromkeys(files)), _AT_ONCE)
+        files = dict.fromkeys(table.with_share(self._store, *mark) + await self._with_history(mark))
+        if files and await self._reviews.compare(mark[0], [holder], note, files):
+            heads = {index: theirs.get(index, table.summary_of(self._store, index)) for index in files}
+            await together((free(index, summary) for index, summary in heads.items()), _AT_ONCE)
 
     async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> list[Copy]:
         """Returns the copies that are covered."""
