@@ -66,6 +66,12 @@ class Dating:
             with suppress(DiskFullError):
                 self._store.put_meta(_MARK, None)
 
+    def is_late(self, index: bytes, state: FileState) -> bool:
+        """A stand-in that takes a change starts with an empty copy of its base, which is gone again at once."""
+        if not _may_be_late(state, self._holds.now_s()):
+            self.late.discard(index)
+        return index in self.late
+
     async def date(self, lists: VouchedLists) -> bool:
         """For the copies in the file's state. False if silent holders could make one older."""
         index, now_s = lists.index, lists.asked_s

@@ -474,7 +474,8 @@ class Mender:
     def _follow_up(self, index: bytes, want: _Want, result: Result) -> None:
         now, seat = self._now(), self._membership.seat(index)
         is_absent = seat.share not in self._store.shares(index)
-        is_given_up = is_absent and (want.is_hopeless or self.current.is_put_off(seat))
+        is_idle = is_absent or (result is Result.EARLY and index not in self._dating.late)
+        is_given_up = (is_absent and want.is_hopeless) or (is_idle and self.current.is_put_off(seat))
         if result is Result.DONE or seat.share is None or is_given_up:
             del self._wanted[index]
             if result is not Result.DONE or not want.again:

@@ -144,7 +144,7 @@ class Rebuilder:
         seat = self._membership.seat(index)
         share, state = seat.share, await self._store.load(index)
         is_ready = shortfall.is_stalled or any(copy.share == share and not copy.missing for copy in state.copies)
-        if share is None or not (is_ready or index in self._dating.late):
+        if share is None or not (is_ready or self._dating.is_late(index, state)):
             return Result.EARLY
         lists = VouchedLists(self._peers, index, state.floor().id, batches)
         others = *seat.holders, *self._membership.former(index)
