@@ -34,7 +34,7 @@ from tenfold.server.repair import service
 
 NOTICED_S = ABSENT_TICKS * TICK_S + 2 * service.TICK_S
 YEAR_S = 365 * 86400
-ORDERS = ("danger", "danger, first come at the sources", "fewest shares", "none")
+ORDERS = ("danger and backlog", "danger", "danger, first come at the sources", "fewest shares", "none")
 _PRESENT = Seen(0, 0, 0, 0, 0, None)
 _TURNS = 12
 """In one step a server's uplink is handed out in this many portions."""
@@ -100,7 +100,8 @@ class Storm:
         self.moved_bytes = 0.0
         self._queues: dict[bytes, list[Task]] = defaultdict(list)
         self._options = options
-        self._by_rank = order in ORDERS[::2]
+        self._by_rank = order not in ("danger, first come at the sources", "none")
+        self._by_backlog = order == "danger and backlog"
         self._weight = grid.files_per_group / options.samples
         rng = random.Random(options.seed)
         for group, view in grid.replace_lost(lost, rng).items():
@@ -140,6 +141,9 @@ class Storm:
         up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * self._options.spare * step_s)
         down = dict.fromkeys(self._queues, self._options.intake * step_s / NEEDED_SHARES)
         portion = self._options.uplink * step_s / _TURNS
+        backlogs = {
+            key: sum(task.left_bytes for task in queue) * self._by_backlog for key, queue in self._queues.items()
+        }
         turns = [(0, 0, key) for key in self._queues]
         heapq.heapify(turns)
         while turns:
@@ -149,8 +153,8 @@ class Storm:
             if at is None:
                 continue
             task = queue[at]
-            if self._by_rank and task.rank != rank:
-                heapq.heappush(turns, (task.rank, turn, key))
+            if self._by_rank and (due := danger.turn_at_source(task.rank, backlogs[key])) != rank:
+                heapq.heappush(turns, (due, turn, key))
                 continue
             sources = heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
             amount = min(portion, task.left_bytes, down[key], up[sources[-1]])

@@ -3,6 +3,9 @@
 Several servers often lack the same files. If all took them in one order, the first file would have ten shares while
 the last still had six. So each file puts those that lack it in an order of its own, which all of them can work out,
 and each server ranks a file by the shares that it will have once the servers ahead have done their part.
+
+Once a file has eight shares, the length of the queue counts too. A server that has three slots to fill needs four days
+even at its full rate. If it waited for all files with fewer shares, it would finish days after the others.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -20,6 +23,10 @@ LAST_SHARE = 2 * (TOTAL_SHARES - 1)
 ROUTINE = LAST_SHARE + 1
 """The rank of work that adds no share or cannot succeed, such as copying ahead of a planned move."""
 RANKS = ROUTINE + 1
+_SAFE = SAVABLE + 2
+"""From this rank on, a file has eight shares, or will have once the servers ahead have done their part."""
+_STEP_BYTES, _STEPS = 50 * 10**9, 16
+"""A backlog counts in steps of about a quarter of a full slot, up to four slots."""
 FEW_FILES = 32
 """A holder that lacks more than this many is rebuilding, and has not just missed some saves."""
 REBOOT_S = 120.0
@@ -48,6 +55,14 @@ def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
     ahead = sum(_turn(index, other) < _turn(index, share) for other in rebuilding)
     # Shares that are only expected count for a little less than shares that exist.
     return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
+
+
+def turn_at_source(rank: int, backlog_bytes: float) -> int:
+    """The order in which a source serves. `backlog_bytes` is the size of the shares that the asker still lacks."""
+    if rank < _SAFE:
+        return rank
+    steps = min(_STEPS, int(backlog_bytes // _STEP_BYTES)) if rank < ROUTINE else 0
+    return _SAFE + 2 * (rank - _SAFE) + _STEPS - steps
 
 
 def expects_others(rank: int) -> bool:

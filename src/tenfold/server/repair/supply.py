@@ -15,7 +15,7 @@ from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
-from tenfold.protocol.file.danger import WAITED_FOR
+from tenfold.protocol.file.danger import WAITED_FOR, turn_at_source
 from tenfold.protocol.wire.compare_messages import MAX_RANGE_BITS, GetHeads, Heads, Range
 from tenfold.protocol.wire.messages import Message, Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
@@ -201,7 +201,8 @@ class Intake:
     async def _ask(self, offer: _Offer, span: Span, good: dict[int, Fetched]) -> None:
         (key, share, fetcher), (first, count) = offer, span
         header = fetcher.header
-        request = Supply(header.index, header.id, share, first, count, self._rank())
+        turn = turn_at_source(self._rank(), self._transfers.backlog_bytes)
+        request = Supply(header.index, header.id, share, first, count, turn)
         reply = await self._reply(key, request, may_hurry=count <= INLINE_CHUNKS and key not in fetcher.let_down)
         if not isinstance(reply, Records):
             self._transfers.charge(-count * RECORD_BYTES)
