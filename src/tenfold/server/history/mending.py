@@ -336,7 +336,7 @@ class Mender:
         for _ in range(MAX_WANTED // MAX_DIGESTS * TOTAL_SHARES):
             if not isinstance(reply := await self._peers.ask(key, request, ANSWER_S), KeptDigests):
                 return False
-            if theirs := {index: digest for index, digest in reply.files if request.group.holds(index)}:
+            if theirs := {index: digest for index, digest in reply.files if digest and request.group.holds(index)}:
                 own = (await Digests.of(self._store, self._holds, request.group)).files({one[-1] for one in theirs})
                 if not take([index for index, digest in theirs.items() if own.get(index, 0) != digest]):
                     return False

@@ -161,9 +161,10 @@ class Reviews:
             return
         if summary and not table.may_be_news(self._store, index, summary, seat.share):
             return
-        if not summary and (
-            (index, seat.share) in self._jobs.jobs or not is_wanting(table.summary_of(self._store, index))
-        ):
+        job = self._jobs.jobs.get((index, seat.share))
+        if summary and job and job.agreement and not is_ahead(summary, job.agreement.summary):
+            return
+        if not summary and (job or not is_wanting(table.summary_of(self._store, index))):
             return
         rank = danger.rank(index, seat.share, max(NEEDED_SHARES, len(self._membership.present(seat.holders))), ())
         if not self._jobs.want(index, seat.share, rank, listed=True):
