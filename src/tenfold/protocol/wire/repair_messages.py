@@ -13,7 +13,7 @@ MAX_SUPPLY_CHUNKS = 256
 
 
 class Supply(Message):
-    """A server's Fetch. It waits its turn by `danger.turn_at_source`, within the bandwidth limit and after members' traffic."""
+    """A server's Fetch. It waits its turn by `danger.turn_at_source`, within the limit and after members' traffic."""
 
     index: Key
     version: Key
