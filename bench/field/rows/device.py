@@ -124,7 +124,7 @@ async def busiest(grid, home, rng, rate, mib, seconds):
 
     subject, answers = await Subject().make(grid, size := mib << 20), []
     await hand_back()
-    await asyncio.gather(*(open_loop(rng, rate / 10, 2, one) for one in (edit, read)))
+    await asyncio.gather(*(open_loop(rng, rate, 2, one) for one in (edit, read)))
     began, used_s = time.monotonic(), time.process_time()
     edits, reads = await asyncio.gather(*(open_loop(rng, rate, seconds, one) for one in (edit, read)))
     pair_us, served = 1e6 * (time.process_time() - used_s) / len(edits), len(edits) / (time.monotonic() - began)

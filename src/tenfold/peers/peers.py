@@ -14,6 +14,7 @@ from tenfold.peers.crowding import Crowding
 from tenfold.peers.days import Days
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
+from tenfold.peers.strain import Strain
 from tenfold.peers.window import Window
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
@@ -35,6 +36,7 @@ class Peers:
         self.timeout_s = timeout_s
         self.crowding = Crowding(host.now)
         self.window = Window(host.now, self.crowding)
+        self.strain = Strain(host.now)
         self.delays = Delays(host.now)
         self.days = Days(host.wall_us)
         self.takings_back = 0

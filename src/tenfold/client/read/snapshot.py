@@ -18,6 +18,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import WITH_SECTIONS, Header
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, MiscodedError, compute, decoded
+from tenfold.peers.merging import Merger
 from tenfold.peers.survey import Hint
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
 
@@ -124,6 +125,10 @@ class Snapshot:
         check_understood(self.header)
         return Layout.open(self._key, self.header.section(Tag.EXTENTS), self.size, self.header.chunks)
 
+    @cached_property
+    def _merger(self) -> Merger:
+        return Merger(self.fetcher)
+
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         check_place(offset, length)
         length = self._clip(offset, length)
@@ -221,6 +226,9 @@ class Snapshot:
                 return
 
     async def _fetch(self, first: int, count: int) -> bytes:
+        if Merger.takes(self.fetcher, count) and (sealed := await self._merger.sealed(first, count)):
+            self.fetched_chunks += count
+            return self._unsealed(first, sealed)
         if not (count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key))):
             shares = await self.fetcher.records(first, count)
             opened = await compute(self.fetcher.peers.host, count, lambda: self._open(first, shares))
@@ -232,8 +240,11 @@ class Snapshot:
         return available if length is None else min(length, available)
 
     def _open(self, first: int, shares: list[tuple[int, bytes]]) -> bytes:
+        return self._unsealed(first, self._sealed(shares))
+
+    def _unsealed(self, first: int, sealed: bytes) -> bytes:
         keys = [self._key, *filter(None, [self.fetcher.peers.borrowed_keys.get(self.header.index)])]
-        return _unseal(keys, first, self._sealed(shares))
+        return _unseal(keys, first, sealed)
 
     def _sealed(self, shares: list[tuple[int, bytes]]) -> bytes:
         return decoded(shares)
