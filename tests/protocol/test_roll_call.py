@@ -14,14 +14,14 @@ def test_a_roll_call_gives_up_exactly_the_holders_that_block_saves(size):
 @pytest.mark.parametrize(
     ("method", "old", "new", "failure"),
     [
-        ("blockers", "if is_short or", "if True or", "saves go through"),
-        ("blockers", "if is_short or", "if", "missed"),
-        ("deadlines", "max(majority_s, call.usual_s)", "majority_s", "merely slow"),
-        ("deadlines", "max(majority_s, call.usual_s)", "call.usual_s", "cut off"),
+        ("_blockers", "if is_short or", "if True or", "saves go through"),
+        ("_blockers", "if is_short or", "if", "missed"),
+        ("RollCall.deadlines", "max(majority_s, call.usual_s)", "majority_s", "merely slow"),
+        ("RollCall.deadlines", "max(majority_s, call.usual_s)", "call.usual_s", "cut off"),
     ],
 )
 def test_the_model_of_roll_calls_catches_a_missing_rule(method, old, new, failure):
-    with edit(f"protocol.membership.roll_call:RollCall.{method}", old, new)():
+    with edit(f"protocol.membership.roll_call:{method}", old, new)():
         assert exhaust_roll_calls(21).failure == failure
 
 

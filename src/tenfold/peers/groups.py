@@ -12,6 +12,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.net import budget
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
+from tenfold.peers.alarm import Alarm
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.protocol.membership import quorum
@@ -44,6 +45,7 @@ class Groups:
         self._contacts = Contacts(host, links, self.book, self._on_news)
         self._bits = roster.placement.bits
         self._groups: dict[int, Known] = {}
+        self._alarms: dict[Known, Alarm] = {}
         self._refreshed_at = host.now()
         self._recall: Callable[[Group], View | None] = lambda group: None
         self._of: Callable[[bytes], Known] = self._remembered
@@ -111,8 +113,14 @@ class Groups:
                 known.pushed_at = now
                 self._refreshing(index)
 
+    def alarm(self, index: bytes) -> Alarm:
+        known = self._of(index)
+        return self._alarms.get(known) or self._alarms.setdefault(known, Alarm(known))
+
     async def refresh(self, index: bytes, *, is_repeat: bool = True) -> bool:
         """Ask the council who the holders are, and where. Whether that is news. A repeat needs the budget."""
+        if (alarm := self._alarms.get(self._of(index))) and await alarm.brings_news():
+            return True
         before = self.holders(index), self.book.digest, self.roster.serial
         await self.join(asyncio.shield(self._refreshing(index, is_repeat=is_repeat)))
         return (self.holders(index), self.book.digest, self.roster.serial) != before
@@ -230,5 +238,5 @@ class Groups:
         roster = self.book.roster
         if roster.placement.bits != self._bits:
             self._bits = roster.placement.bits
-            self._groups = {}
+            self._groups, self._alarms = {}, {}
         self.on_news(self.book)

@@ -47,13 +47,21 @@ class Invited:
 
 
 @dataclass(frozen=True)
+class Alarmed:
+    """A roll call has shown that these holders block the group's saves."""
+
+    answers: Answers
+    blockers: Collection[bytes]
+
+
+@dataclass(frozen=True)
 class Settled:
     """The second copy of a planned move has ended, well or not."""
 
     invitation: Invitation
 
 
-Event = Woke | Done | Examined | Failed | Invited | Settled
+Event = Woke | Done | Examined | Failed | Invited | Alarmed | Settled
 
 # ---- Actions, which take no time ----
 
@@ -162,4 +170,4 @@ class Rest(NamedTuple):
 class Step(NamedTuple):
     actions: list[Action]
     then: Task | Rest | None
-    """None after `Invited` and `Settled`, which leave the present task or rest as it is."""
+    """None after `Invited`, `Alarmed` and `Settled`, which leave the present task or rest as it is."""

@@ -83,6 +83,9 @@ class Duty:
                 then = self._fail(reason, is_expected=is_expected)
             case do.Invited():
                 self._hear_invitation(event)
+            case do.Alarmed(answers, blockers) if self._seat.witness:
+                plan = self._replacer.plan(answers, conditions, now, blockers)
+                self._actions += self._replacer.invite(plan, conditions)[0] if plan.is_urgent else []
             case do.Settled(invitation):
                 self._end(invitation)
         if isinstance(then, Rest) and conditions.awaits_disks and not self._awaited_disks:
@@ -188,6 +191,9 @@ class Duty:
     def _follow(self, invitation: Invitation) -> Task | Rest:
         self._following = invitation
         if invitation.urgent:
+            roll = self._conditions.roll
+            if not self._seat.successor and self._seat.could_take_over(roll):  # A poll would show no more.
+                return self._bid(invitation, roll)
             return self._poll_to_bid(invitation)
         self._actions.append(do.Announce())
         return self._do(do.Copy(invitation.slot), partial(self._poll_to_bid, invitation))
@@ -196,13 +202,13 @@ class Duty:
         if self._seat.invitation is not invitation:
             return self._fail("invited to another slot")
         look = do.Look(0.0 if invitation.urgent else STRAGGLERS_S, to_bid=True)
-        return self._do(look, partial(self._bid, invitation))
+        return self._do(look, lambda: self._bid(invitation, self._answers))
 
-    def _bid(self, invitation: Invitation) -> Task | Rest:
+    def _bid(self, invitation: Invitation, answered: Collection[bytes]) -> Task | Rest:
         seat = self._seat
         if seat.slot != NO_SLOT or seat.view.holders[invitation.slot].rank != invitation.incumbent.rank:
             return self._fail("the slot has changed hands")
-        return self._join(invitation.slot, partial(self._arrive, invitation), self._answers)
+        return self._join(invitation.slot, partial(self._arrive, invitation), answered)
 
     def _arrive(self, invitation: Invitation) -> Task | Rest:
         """What was saved during a planned move's first copy must be here too before the next slot moves.

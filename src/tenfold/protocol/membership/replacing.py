@@ -4,6 +4,7 @@ One witness leads. It polls the council when something has changed, and meanwhil
 The others see in their views and heartbeats whether there is work, and ask the leader whether it is still a witness.
 """
 
+from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
@@ -115,12 +116,14 @@ class Replacer:
             return self._vacant_since + DEPUTY_S + leisure.deputy_s - leisure.at
         return leisure.rest_s
 
-    def plan(self, answers: Answers, conditions: Conditions, now: float) -> Plan:
+    def plan(self, answers: Answers, conditions: Conditions, now: float, blockers: Collection[bytes] = ()) -> Plan:
+        """With the `blockers` that a roll call has found, this witness leads."""
         seat = self._seat
         view, council = seat.view, seat.book.roster.placement.council(seat.group)
         self._forget()
         self._poll_at = now + HOLDER_S
         hurried = now < seat.hurried_until
+        self._given_up += blockers
         vacant, rest_s = self._vacancies(answers, conditions.silence, now, hurried=hurried)
         reopens = conditions.wants_era and seat.has_lost_disks(answers)
         joinable = reopens or seat.may_adopt_from(answers)
@@ -135,6 +138,7 @@ class Replacer:
             seat.hurried_until = 0.0
         leads = (
             hurried
+            or bool(blockers)
             or (self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S)
             or conditions.finds_successors
             or bool(eras.recalled(view, answers))  # The leader may be one that lacks nothing, and seldom polls.
@@ -185,7 +189,8 @@ class Replacer:
         able = {key for key, seen in answers.items() if seen.informed or not silence.is_absent(key)}
         silent = [slot for slot, key in enumerate(servers) if key not in able]
         vacant, rest_s = self._given_up_on(silent, silence, now, hurried=hurried)
-        self._given_up = [servers[slot] for slot in vacant if silence.is_absent(servers[slot])]
+        gone = (servers[slot] for slot in vacant)
+        self._given_up = [key for key in gone if silence.is_absent(key) or key in self._given_up]
         for slot, key in enumerate(servers):
             if servers.count(key) > 1 and key in answers and answers[key].witness and answers[key].kept != slot:
                 vacant.append(slot)

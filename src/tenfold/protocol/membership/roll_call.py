@@ -4,9 +4,10 @@ Heartbeats take seven seconds, which is right while saves go through. When a dev
 group's servers each *call the roll*: they ask every councillor for an answer at once. Each then decides for itself.
 
 1. The call counts only once a majority of the council has answered. So a server that is cut off decides nothing.
-2. A server is *silent* when it has had twice as long as that majority took, or as it usually takes if that is longer,
-   and a margin. So when the caller is late, or the whole grid is slow, the others get more time in proportion.
-3. Silent holders are given up only if no save can succeed without them.
+2. A server is *silent* when it has had half as long again as that majority took, or as it usually takes if that is
+   longer, and a margin. So when the caller is late, or the whole grid is slow, the others get more time.
+3. Silent holders are given up only if no save can succeed without them. They stay so while they are silent, although
+   the first stand-in may be enough for saves to go on.
 
 A wrong verdict costs a change of holders, never a right answer. `model/roll_calls.py` checks these rules.
 """
@@ -61,8 +62,7 @@ class RollCall:
 
     def deadlines(self, view: View, now: float) -> dict[bytes, float]:
         """For each of the group's servers that has not answered, when it will count as silent."""
-        calls = {key: call for key in view.everyone if (call := self._calls.get(key))}
-        calls = {key: call for key, call in calls.items() if now < call.fresh_until + FRESH_S}
+        calls = self._recent(view, now)
         majority_s = max(
             sorted(calls[key].took_s if key in calls else math.inf for key in council.members)[
                 min(quorum.majority(council), len(council.members)) - 1
@@ -70,16 +70,34 @@ class RollCall:
             for council in view.councils
         )
         return {
-            key: call.asked_at + 2 * max(majority_s, call.usual_s) + MARGIN_S
+            key: call.asked_at + 1.5 * max(majority_s, call.usual_s) + MARGIN_S
             for key, call in calls.items()
             if call.took_s == math.inf
         }
 
+    def answered(self, view: View, now: float) -> list[bytes]:
+        """Those of the group's servers that have just answered, the quickest first."""
+        took_s = {key: call.took_s for key, call in self._recent(view, now).items() if call.took_s < math.inf}
+        return sorted(took_s, key=took_s.__getitem__)
+
+    def is_decided(self, view: View, now: float) -> bool:
+        """Whether every holder has answered or had its time, or enough have answered for a save."""
+        deadlines = self.deadlines(view, now)
+        return not _blockers(view, {*deadlines}) or all(now >= deadlines.get(key, now) for key in view.servers)
+
     def silent(self, view: View, now: float) -> set[bytes]:
         return {key for key, deadline in self.deadlines(view, now).items() if now >= deadline}
 
-    def blockers(self, view: View, now: float) -> set[bytes]:
-        """The silent holders, if no save can succeed without them."""
+    def blockers(self, view: View, now: float, earlier: Iterable[bytes] = ()) -> set[bytes]:
+        """The silent holders, if no save can succeed without them, or they were among the `earlier` blockers."""
         silent = self.silent(view, now)
-        is_short = any(len({*council.members} - silent) < quorum.save_size(council) for council in view.councils)
-        return silent.intersection(view.servers) if is_short or len({*view.servers} - silent) < WRITE_QUORUM else set()
+        return _blockers(view, silent) | silent.intersection(earlier, view.servers)
+
+    def _recent(self, view: View, now: float) -> dict[bytes, _Call]:
+        calls = ((key, self._calls.get(key)) for key in view.everyone)
+        return {key: call for key, call in calls if call and now < call.fresh_until + FRESH_S}
+
+
+def _blockers(view: View, silent: set[bytes]) -> set[bytes]:
+    is_short = any(len({*council.members} - silent) < quorum.save_size(council) for council in view.councils)
+    return silent.intersection(view.servers) if is_short or len({*view.servers} - silent) < WRITE_QUORUM else set()

@@ -1,7 +1,7 @@
 """What a server knows of one group, and the rules for its own place in it. `server/membership/seat.py` stores it."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -63,6 +63,8 @@ class Conditions(NamedTuple):
     awaits_disks: bool = False
     wants_era: bool = False
     """A person has just declared the group's disks lost."""
+    roll: Sequence[bytes] = ()
+    """Those that have just answered a roll call, the quickest first."""
     is_woken: bool = False
     """Something has happened that calls for another round."""
 
@@ -234,7 +236,7 @@ class Seating:
     def could_publish(self, answers: Answers) -> bool:
         return quorum.is_recorded(self.view, answers, self.book.roster.barred)
 
-    def could_take_over(self, answers: Answers) -> bool:
+    def could_take_over(self, answers: Collection[bytes]) -> bool:
         return quorum.is_recorded(self.view, answers, self.book.roster.barred, takeover=True)
 
     def may_hand_over(self, answers: Answers) -> bool:

@@ -16,7 +16,7 @@ from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
 PROBE_S = 2.0
-_RECHECK_S = 0.05
+_RECHECK_S = 0.02
 
 
 async def endorse(seat: Seat, asker: bytes, request: Endorse, is_silent: Callable[[bytes], bool]) -> Endorsed:
@@ -122,12 +122,17 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_silent: Callable[[by
         incumbent not in order or asker in order[: order.index(incumbent)]
     ):
         return True
-    if is_silent(incumbent):  # Its heartbeats have been tried already.
+
+    def is_given_up(key: bytes) -> bool:
+        """Its heartbeats have been tried already, or it has missed a roll call and no save can do without it."""
+        return is_silent(key) or key in seat.blockers()
+
+    if is_given_up(incumbent):
         return True
     unrenewed, left_s = seat.unrenewed(local.host.now())
     if slot in unrenewed and left_s <= 0:
         return True
-    seen = await _probe(seat, incumbent, is_silent)
+    seen = await _probe(seat, incumbent, is_given_up)
     if not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot):
         return True
 
