@@ -32,7 +32,8 @@ class Alarm:
         """Tell the first of the holders that are `present`, so that all devices tell the same one."""
         known = self._known
         if not self._task and known.contacts.host.now() >= self._ended_at + _GAP_S:
-            first = min(present, key=succession.in_turn(known.view, known.group.prefix).index)
+            council = known.contacts.book.roster.placement.councillors(known.group)
+            first = min(present, key=succession.replacers(known.view, known.group.prefix, council).index)
             self._task = known.contacts.spawn(self._tell(first))
         return self._task
 

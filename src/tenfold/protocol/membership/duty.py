@@ -34,6 +34,8 @@ STRAGGLERS_S = 1.0
 CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
 HOUR_S = 3600.0
+_RIVAL_S = 2.0
+"""The least time between looks at a rival. If that takes the slot, the new view wakes this server."""
 _DEPARTING_S = 2.0
 _ONLOOKER_S = 1.0
 _ONLOOKER_BURST = 2
@@ -266,7 +268,8 @@ class Duty:
         rival = self._answers.get(seat.view.bidders[seat.slot])
         self._contested_at = self._contested_at or began_at
         if seat.slot == NO_SLOT or (rival and rival.aim == seat.slot and began_at - self._contested_at < CONTEST_S):
-            return self._fail("another server is taking the slot")
+            rest = self._fail("another server is taking the slot")
+            return rest._replace(length_s=max(rest.length_s, _RIVAL_S))
         return self._join(seat.slot, self._consider)
 
     # ---- 3. Whether to poll ----

@@ -98,7 +98,7 @@ class Replacer:
         self._forget()
         if not vacant and seat.is_placed:
             return Leisure(rest_s)
-        turns = succession.in_turn(seat.view, seat.group.prefix)
+        turns = succession.replacers(seat.view, seat.group.prefix, seat.councillors)
         ahead = [key for key in turns[: turns.index(seat.key)] if silence.is_lively(key)]
         if not ahead:
             return Leisure(0.0)
@@ -142,7 +142,7 @@ class Replacer:
             or (self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S)
             or conditions.finds_successors
             or bool(eras.recalled(view, answers))  # The leader may be one that lacks nothing, and seldom polls.
-            or succession.first_replacer(view, seat.group.prefix, answers) == seat.key
+            or succession.first_replacer(view, seat.group.prefix, seat.councillors, answers) == seat.key
         )
         return Plan(DEPUTY_S if urgent and not leads else rest_s, leads, changes, view, answers, now, joinable, reopens)
 

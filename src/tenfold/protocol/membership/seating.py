@@ -153,6 +153,11 @@ class Seating:
         slot = self.debt.slot if self.debt else self.kept
         return None if slot == NO_SLOT or self.succeeded or self.slot != NO_SLOT else self.holders[slot]
 
+    @property
+    def is_bystander(self) -> bool:
+        """Whether it only sits on the council, and has nothing to learn from another poll."""
+        return self.share is None and self.informed and not (self.unpolled or self.successor)
+
     def note_successor(self, answers: Answers) -> None:
         view, slot = self.view, self.debt.slot if self.debt else self.kept
         seen = answers.get(self.successor or b"")
