@@ -63,6 +63,11 @@ class Contacts:
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self.is_closed = self._outdated = False
 
+    @property
+    def grace_s(self) -> float:
+        """How much longer than usual to wait for an answer, because the grid is slow. Only servers measure that."""
+        return 0.0
+
     def link(self, key: bytes) -> Link:
         """Every request fails if the server is revoked, or not in the roster yet."""
         if (roster := self.book.roster) is not self._demanded_for:

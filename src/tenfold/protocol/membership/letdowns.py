@@ -26,8 +26,10 @@ class Letdowns:
         awaited = (one for one in invited if one.urgent and one.server not in view.bidders)
         return min((self._due.get(one, math.inf) for one in awaited), default=math.inf)
 
-    def note_invited(self, changes: Sequence[Change], now: float) -> None:
-        self._due = {one: self._due.get(one, now + BID_S * (1 + self._failures[one.server])) for one in changes}
+    def note_invited(self, changes: Sequence[Change], now: float, grace_s: float) -> None:
+        """A bid takes two round trips, and each may take `grace_s` longer than usual."""
+        allowed_s = BID_S + 2 * grace_s
+        self._due = {one: self._due.get(one, now + allowed_s * (1 + self._failures[one.server])) for one in changes}
 
     def judge(self, view: View, answers: Answers, now: float) -> None:
         for key in view.servers:

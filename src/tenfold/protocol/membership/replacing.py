@@ -4,6 +4,7 @@ One witness leads. It polls the council when something has changed, and meanwhil
 The others see in their views and heartbeats whether there is work, and ask the leader whether it is still a witness.
 """
 
+import math
 from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
@@ -27,6 +28,10 @@ NEXT_DEPUTY_S = 2.0
 """Each waits this much longer than the one before."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one."""
+PUT_OFF_S = 60.0
+"""How long a late server puts such a move off. It adds no vote, but some servers are always late."""
+_JOIN_TRIPS = 3
+"""A join takes six round trips, and `grace_s` allows for two."""
 
 
 Gist = tuple[int, bool] | None
@@ -71,6 +76,7 @@ class Replacer:
         self._given_up: list[bytes] = []
         """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
         self._poll_at = now + HOLDER_S
+        self._put_off_since = math.inf
         self._invited: list[succession.Change] = []
         self._letdowns = Letdowns()
         self._handled: object = None
@@ -102,7 +108,8 @@ class Replacer:
         ahead = [key for key in turns[: turns.index(seat.key)] if silence.is_lively(key)]
         if not ahead:
             return Leisure(0.0)
-        return Leisure(min(rest_s, REPLACER_S), (ahead[0],), NEXT_DEPUTY_S * (len(ahead) - 1), now)
+        deputy_s = DEPUTY_S + NEXT_DEPUTY_S * (len(ahead) - 1) + _JOIN_TRIPS * conditions.grace_s
+        return Leisure(min(rest_s, REPLACER_S), (ahead[0],), deputy_s, now)
 
     def leisure_s(self, leisure: Leisure, answers: Answers) -> float:
         """What is left of it, now that those who were probed have had their time to answer."""
@@ -113,7 +120,7 @@ class Replacer:
         if not (leader and (leader.witness or (leader.aim != NO_SLOT and not leader.debt))):
             return 0.0
         if self._vacant_since is not None:
-            return self._vacant_since + DEPUTY_S + leisure.deputy_s - leisure.at
+            return self._vacant_since + leisure.deputy_s - leisure.at
         return leisure.rest_s
 
     def plan(self, answers: Answers, conditions: Conditions, now: float, blockers: Collection[bytes] = ()) -> Plan:
@@ -151,6 +158,10 @@ class Replacer:
         seat, changes, answers, now = self._seat, plan.changes, plan.answers, plan.at
         if changes and not plan.is_urgent and (early_s := seat.moved_at + PLANNED_S - now) > 0:
             return [], early_s
+        is_put_off = bool(changes) and not plan.is_urgent and conditions.is_late
+        self._put_off_since = min(self._put_off_since, now) if is_put_off else math.inf
+        if is_put_off and now < self._put_off_since + PUT_OFF_S:
+            return [], MOVING_S
         # A preferred server that was silent or had no room may be able to take its slot at any time.
         wanted = [key for key in seat.councillors[:TOTAL_SHARES] if key not in plan.view.servers]
         coming = [key for key, seen in answers.items() if seen.aim != NO_SLOT]
@@ -168,7 +179,7 @@ class Replacer:
         if not seat.is_placed:
             self._poll_at = now + REPLACER_S
         could_bid = [one for one in changes if now >= seat.rests[one.slot].until and seat.could_take_over(answers)]
-        self._letdowns.note_invited(could_bid, now)
+        self._letdowns.note_invited(could_bid, now, conditions.grace_s)
         return sends, min(plan.rest_s, self._watch_s())
 
     def _situation(self) -> object:

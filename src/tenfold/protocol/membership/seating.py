@@ -52,6 +52,10 @@ class Conditions(NamedTuple):
     silence: Silence
     is_stalled: bool = False
     """The disk has hung."""
+    is_late: bool = False
+    """Requests are queueing, here or at most of its fellows."""
+    grace_s: float = 0.0
+    """How much longer than usual an answer may take because of that."""
     is_departing: bool = False
     finds_successors: bool = False
     """The server wants to give up its slots, and does not wait for the group's leader."""

@@ -1,12 +1,21 @@
-"""What a server concludes from the time for which its fellow holders have been silent."""
+"""What a server concludes from the time for which others have been silent, and the time that their answers take."""
 
+import math
 from collections.abc import Container, Mapping
+from statistics import median_low
 from typing import NamedTuple
+
+from tenfold.protocol.file.quorums import LIARS
 
 TICK_S = 1.0
 BEAT_TICKS = 3
 SUSPECT_TICKS = 5
 ABSENT_TICKS = 7
+LATE_S = 0.25
+"""A server to which answers come this much later than they can starts only work that adds a vote."""
+_MOST_DELAY_S = 10.0
+_SAMPLE_S = 10.0
+_RECOUNT_S = 0.25
 
 
 class Silence(NamedTuple):
@@ -23,3 +32,26 @@ class Silence(NamedTuple):
     def is_lively(self, key: bytes) -> bool:
         """A holder that has left several heartbeats unanswered has had its time, though it is not yet absent."""
         return self.ticks.get(key, 0) < SUSPECT_TICKS and key not in self.barred
+
+
+class Delay:
+    """How much later than at best other servers answer just now, because they are overloaded or this one is.
+
+    Every wait after which a server is taken for absent grows by twice this much. Otherwise slowness would start
+    replacements, whose work would slow the rest. It is the median over servers, so a few cannot move it.
+    """
+
+    def __init__(self) -> None:
+        self._samples: dict[bytes, tuple[float, float]] = {}
+        """Of each server, when its last answer came and how late."""
+        self._median_s, self._counted_at = 0.0, -math.inf
+
+    def note(self, key: bytes, late_s: float, now: float) -> None:
+        self._samples[key] = now, min(max(0.0, late_s), _MOST_DELAY_S)
+
+    def usual_s(self, now: float) -> float:
+        if now >= self._counted_at + _RECOUNT_S:
+            self._samples = {key: sample for key, sample in self._samples.items() if now < sample[0] + _SAMPLE_S}
+            delays_s = [late_s for _, late_s in self._samples.values()]
+            self._median_s, self._counted_at = median_low(delays_s) if len(delays_s) > LIARS else 0.0, now
+        return self._median_s

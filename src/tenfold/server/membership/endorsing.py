@@ -146,7 +146,7 @@ async def _probe(seat: Seat, key: bytes, is_silent: Callable[[bytes], bool]) -> 
     """A heartbeat that left earlier may have had its time before this question has."""
     local = seat.local
     request = Poll(seat.group, local.book.roster.serial, seat.view.mark)
-    asking = asyncio.create_task(local.ask(key, request, Seen, PROBE_S))
+    asking = asyncio.create_task(local.ask(key, request, Seen, PROBE_S + local.grace_s))
     try:
         while not (asking.done() or is_silent(key)):
             await asyncio.wait([asking], timeout=_RECHECK_S)
