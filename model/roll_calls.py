@@ -16,7 +16,7 @@ from itertools import product
 
 from model.search import Result
 from tenfold.protocol.membership import quorum
-from tenfold.protocol.membership.roll_call import MARGIN_S, RollCall
+from tenfold.protocol.membership.roll_call import LEAST_S, RollCall
 from tenfold.protocol.membership.view import Council, Tenure, Term, View
 
 PROMPT, FAR, STALLED, LOST = "prompt", "far", "stalled", "lost"
@@ -29,7 +29,7 @@ def _judge(view, kinds, factor):
     takes_s = {key: _TAKES_S[kind] * (factor if kind == PROMPT else 1) for key, kind in kinds.items()}
     for key, kind in kinds.items():
         roll_call.note_question(key, _TAKES_S[FAR if kind == FAR else PROMPT], 0.0)
-    end_s = 2 * max(0.0, *(one_s for one_s in takes_s.values() if one_s < math.inf), _TAKES_S[PROMPT]) + MARGIN_S
+    end_s = 2 * max(0.0, *(one_s for one_s in takes_s.values() if one_s < math.inf), _TAKES_S[PROMPT]) + LEAST_S
     answered, given_up, can_save = set(), set(), False
     for now in sorted({*takes_s.values(), end_s} - {math.inf}):
         given_up = roll_call.blockers(view, now)

@@ -16,8 +16,8 @@ def test_a_roll_call_gives_up_exactly_the_holders_that_block_saves(size):
     [
         ("_blockers", "if is_short or", "if True or", "saves go through"),
         ("_blockers", "if is_short or", "if", "missed"),
-        ("RollCall.deadlines", "max(majority_s, call.usual_s)", "majority_s", "merely slow"),
-        ("RollCall.deadlines", "max(majority_s, call.usual_s)", "call.usual_s", "cut off"),
+        ("RollCall.deadlines", "max(others_s, call.usual_s)", "others_s", "merely slow"),
+        ("RollCall.deadlines", "max(others_s, call.usual_s)", "call.usual_s", "cut off"),
     ],
 )
 def test_the_model_of_roll_calls_catches_a_missing_rule(method, old, new, failure):
@@ -43,6 +43,17 @@ def test_a_sign_of_life_from_one_of_four_silent_holders_spares_them_all():
     assert roll_call.blockers(FIRST, 0.5) == set(KEYS[:4])
     roll_call.note_answer(KEYS[0], 0.6)
     assert not roll_call.blockers(FIRST, 0.7)
+
+
+def test_holders_that_answer_one_after_another_are_waited_for_while_the_councillors_are_prompt():
+    roll_call = RollCall()
+    for key in KEYS:
+        roll_call.note_question(key, 0.01, 0.0)
+    for key in KEYS[10:]:
+        roll_call.note_answer(key, 0.01)
+    for place, key in enumerate(KEYS[:10], 1):
+        assert not roll_call.blockers(FIRST, 0.2 * place)
+        roll_call.note_answer(key, 0.2 * place)
 
 
 def test_the_silence_of_an_old_call_does_not_count_in_a_new_one():

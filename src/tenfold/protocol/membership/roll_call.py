@@ -6,6 +6,7 @@ group's servers each *call the roll*: they ask every councillor for an answer at
 1. The call counts only once a majority of the council has answered. So a server that is cut off decides nothing.
 2. A server is *silent* when it has had half as long again as that majority took, or as it usually takes if that is
    longer, and a margin. So when the caller is late, or the whole grid is slow, the others get more time.
+   The same goes for a holder that has answered later than it usually does, since a busy file slows only holders.
 3. Silent holders are given up only if no save can succeed without them. They stay so while they are silent, although
    the first stand-in may be enough for saves to go on.
 
@@ -22,8 +23,12 @@ from tenfold.protocol.membership.view import View
 
 MARGIN_S = 0.2
 """Enough to send a lost packet again."""
+LEAST_S = 0.5
+"""However near a server is, it may be held up for a moment."""
 FRESH_S = 1.0
 """An answer, or a call that could not be delivered, serves every group's roll call for this long."""
+_VALID_S = 2.5
+"""After that it still counts for so long, since the others may be waited for."""
 
 
 @dataclass
@@ -69,8 +74,10 @@ class RollCall:
             ]
             for council in view.councils
         )
+        known = (call for key, call in calls.items() if key in view.servers and call.usual_s)
+        others_s = max([majority_s, *(call.took_s - call.usual_s for call in known if call.took_s < math.inf)])
         return {
-            key: call.asked_at + 1.5 * max(majority_s, call.usual_s) + MARGIN_S
+            key: call.asked_at + max(LEAST_S, 1.5 * max(others_s, call.usual_s) + MARGIN_S)
             for key, call in calls.items()
             if call.took_s == math.inf
         }
@@ -95,7 +102,7 @@ class RollCall:
 
     def _recent(self, view: View, now: float) -> dict[bytes, _Call]:
         calls = ((key, self._calls.get(key)) for key in view.everyone)
-        return {key: call for key, call in calls if call and now < call.fresh_until + FRESH_S}
+        return {key: call for key, call in calls if call and now < call.fresh_until + _VALID_S}
 
 
 def _blockers(view: View, silent: set[bytes]) -> set[bytes]:

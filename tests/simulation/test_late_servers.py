@@ -1,0 +1,43 @@
+"""Servers take no slowness for failure, and while they are late they start only work that adds a vote."""
+
+import asyncio
+
+from tenfold.protocol.membership.replacing import PUT_OFF_S
+from tenfold.protocol.wire.group_messages import Invite
+from tests.simulation.test_alarms import settled
+from tests.simulation.world import simulated
+
+
+async def keep_late(world, servers, queue_s, length_s):
+    """Their queues grow by half a second each second, up to this length."""
+    began_s = world.clock()
+    while (passed_s := world.clock() - began_s) < length_s:
+        for server in servers:
+            server.busy_until = max(server.busy_until, world.clock() + min(queue_s, passed_s / 2))
+        await asyncio.sleep(0.1)
+
+
+@simulated(servers=14, group_bits=0)
+async def test_no_holder_is_replaced_while_every_server_answers_eight_seconds_late(world):
+    _, _, requests = await settled(world)
+    late = asyncio.ensure_future(keep_late(world, world.servers, 8, 60))
+    while not late.done():
+        assert not any(one.server.membership.is_absent(other.key) for one in world.servers for other in world.servers)
+        await asyncio.sleep(0.5)
+    assert Invite.__name__ not in requests
+
+
+@simulated(servers=14, group_bits=0)
+async def test_late_servers_replace_holders_that_are_gone_but_put_off_handing_the_slots_back(world):
+    file, holders, _ = await settled(world)
+    late = asyncio.ensure_future(keep_late(world, world.servers, 1, 200))
+    await asyncio.sleep(10)
+    for server in holders[:2]:
+        server.kill(power=True)
+    await world.until(lambda: all(one.up and one.standing(file).witness for one in world.holders(file)), 40)
+    world.calm()
+    await asyncio.sleep(PUT_OFF_S - 10)
+    assert not set(holders[:2]) & set(world.holders(file))
+    await world.until(lambda: set(holders[:2]) & set(world.holders(file)))
+    assert not late.done()
+    late.cancel()
