@@ -20,7 +20,7 @@ from tenfold.protocol.membership.roll_call import LEAST_S, RollCall
 from tenfold.protocol.membership.view import Council, Tenure, Term, View
 
 PROMPT, FAR, STALLED, LOST = "prompt", "far", "stalled", "lost"
-_TAKES_S = {PROMPT: 0.05, FAR: 0.45, STALLED: 0.9, LOST: math.inf}
+_TAKES_S = {PROMPT: 0.05, FAR: 0.7, STALLED: 1.3, LOST: math.inf}
 
 
 def _judge(view, kinds, factor):

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
@@ -101,6 +101,7 @@ class Seating:
         """It is in debt, and had `kept` a slot until then."""
         self.succeeded = stored.succeeded
         """A later holder of its last slot has caught up."""
+        self.debt_due_at = now + succession.GRACE_S
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
         self.moved_at = -math.inf
@@ -156,6 +157,19 @@ class Seating:
         """The holder of this server's last slot, while that one may need this disk in order to be a source."""
         slot = self.debt.slot if self.debt else self.kept
         return None if slot == NO_SLOT or self.succeeded or self.slot != NO_SLOT else self.holders[slot]
+
+    def debt_rest_s(self, now: float) -> float:
+        """How much longer a stand-in of a large group adopts only the files that members ask for.
+
+        The rest would be wasted if the slot's own holder is only restarting. Waiting is safe while the group can lose
+        another source, and must not keep a revoked key in power.
+        """
+        if not self.debt or self.view.holders[self.debt.slot].generation < self.generation:
+            return 0.0
+        preferred = self.councillors[:TOTAL_SHARES]
+        sources = sum(key in preferred and key in self.view.bidders for key in set(self.holders))
+        may_return = self.debt.holders[self.debt.slot][1] in preferred and self.key not in preferred
+        return self.debt_due_at - now if may_return and sources > READ_QUORUM else 0.0
 
     @property
     def is_bystander(self) -> bool:
@@ -300,9 +314,11 @@ class Seating:
             paid = {} if reach.slot == NO_SLOT else _NO_DEBT
             self._store(kept=reach.slot, since=reach.since, sealed=reach.sealed, memory=memory, succeeded=False, **paid)
 
-    def owe(self, debt: Takeover) -> None:
+    def owe(self, debt: Takeover, now: float) -> None:
         """From now on the disk has all that the slot acknowledges."""
         memory = self.memory if self.slot == debt.slot else Memory.FILES
+        if self.slot != debt.slot:
+            self.debt_due_at = now + succession.GRACE_S
         owed, had_kept = self.owed.after(debt), self.had_kept or self.kept != NO_SLOT
         self._store(kept=NO_SLOT, debt=debt, memory=memory, succeeded=False, owed=owed, had_kept=had_kept)
 

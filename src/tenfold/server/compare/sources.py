@@ -53,8 +53,8 @@ class Sources:
             while not future.done() and key in self.remaining:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(asyncio.shield(future), SILENT_S / 4)
-                silent_s = now() - max(started_at, self._heard_at[key])
-                if now() - started_at > TIMEOUT_S or (silent_s > SILENT_S and self.can_spare([key])):
+                silent_s = now() - max(started_at, self._heard_at[key]) - (grace_s := self._contacts.grace_s)
+                if now() - started_at > TIMEOUT_S + grace_s or (silent_s > SILENT_S and self.can_spare([key])):
                     break
         finally:
             self._waiting[key] -= 1

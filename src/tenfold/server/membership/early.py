@@ -18,10 +18,13 @@ MOST_FILES = 1 << 16
 class EarlyVotes:
     """They last for one term, since a start begins a new one and may be on an older disk."""
 
-    def __init__(self, slot: int, term: Term, adopt: Callable[[bytes], Awaitable[bool]]) -> None:
+    def __init__(
+        self, slot: int, term: Term, adopt: Callable[[bytes], Awaitable[bool]], on_failure: Callable[[], None]
+    ) -> None:
         self.slot, self.term = slot, term
         self.adopt = adopt
         """Returns whether enough sources answered."""
+        self._on_failure = on_failure
         self.holds = asyncio.Event()
         """Files are adopted while the council is told that this server holds the slot, but count only afterwards."""
         self.adopted: set[bytes] = set()
@@ -44,5 +47,7 @@ class EarlyVotes:
             if await self.adopt(index):
                 await self.holds.wait()
                 self.adopted.add(index)
+            else:
+                self._on_failure()
         finally:
             del self.awaited[index]
