@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from statistics import median_low
 from typing import NamedTuple
 
-from tenfold.admin.groups import counted
+from tenfold.config.units import show_duration
 from tenfold.protocol.membership.roster import ServerEntry
 
 FAR_S = 600
@@ -32,6 +32,4 @@ class WrongClocks(NamedTuple):
 
 def show_offset(ahead_s: int) -> str:
     """Such as "90 days behind"."""
-    seconds = abs(ahead_s)
-    unit_s, unit = (86_400, "day") if seconds > 86_400 else (3600, "hour") if seconds > 5400 else (60, "minute")
-    return f"{counted(round(seconds / unit_s), unit)} {'ahead' if ahead_s > 0 else 'behind'}"
+    return f"{show_duration(abs(ahead_s))} {'ahead' if ahead_s > 0 else 'behind'}"

@@ -90,6 +90,8 @@ def _own(status: Status) -> Iterator[Metric]:
         ("unrecoverable_files", "Its files of which repair finds under three shares.", unrecoverable),
         ("connections", "Devices and servers connected to it.", status.connections),
         ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
+        ("repair_left_bytes", "About how much of its shares it has yet to fetch.", status.repair_bytes_left),
+        ("repair_put_off_bytes", "The same of those that wait for a server's return.", status.put_off_bytes),
     )
     if traffic := status.traffic:
         yield from _gauges(

@@ -87,6 +87,7 @@ class Notifier:
 def _report(grid: Overview, headline: str) -> str:
     lines = [f"{sentence}." for sentence in dict.fromkeys([headline, *warnings(grid)])]
     lines += filter(None, [grid.losses.advice, f"{grid.servers_up:,} of {len(grid.servers):,} servers answer."])
+    lines += grid.backlog.sentences()
     for server in grid.servers:
         if server.state != "up" or server.charges:
             lines.append(f"{server.name} is {server.standing}{server.contact and f' (contact: {server.contact})'}.")

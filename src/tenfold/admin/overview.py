@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 
 import msgspec
 
+from tenfold.admin.backlog import Backlog
 from tenfold.admin.census import Census
 from tenfold.admin.clocks import show_offset
 from tenfold.admin.groups import Blockage, Losses, count_undecided, count_unrecoverable, is_hung, what_is_full
@@ -119,6 +120,7 @@ class Overview(msgspec.Struct):
     """In the last 30 days."""
     kept_bytes: int = 0
     """The part of `used_bytes` that earlier versions take."""
+    backlog: Backlog = Backlog()
 
     @classmethod
     def of(
@@ -137,6 +139,7 @@ class Overview(msgspec.Struct):
             roster=serial,
             servers=list(lines.values()),
             kept_bytes=sum(status.kept_bytes for status in statuses),
+            backlog=Backlog.of(statuses),
             audits=sum(status.audits for status in statuses),
             servers_up=len(statuses),
             servers_full=sum(bool(what_is_full(status)) for status in statuses),

@@ -14,6 +14,7 @@ from typing import cast
 import msgspec
 
 from tenfold.admin import access, holdups, traffic
+from tenfold.admin.backlog import Backlog
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses, counted
 from tenfold.admin.overview import state_of
@@ -232,6 +233,7 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Groups", status.groups),
             ("Connections", status.connections),
             ("Repair", f"{status.repairs_waiting:,} waiting, {repaired}"),
+            *(("", sentence) for sentence in Backlog.of([status]).sentences()),
             ("Bandwidth", limit),
             ("Traffic", traffic.described(status.traffic) if status.traffic else "not counted by this release"),
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),

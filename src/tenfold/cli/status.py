@@ -105,6 +105,8 @@ def _print(grid: Overview) -> None:
     if grid.kept_bytes:
         print(f"Disks:  earlier versions take {show_size(grid.kept_bytes)} of the {show_size(grid.used_bytes)} in use")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
+    for sentence in grid.backlog.sentences():
+        print(f"        {sentence}")
     print(f"Audits: {grid.audits:,} in {REMEMBERED_DAYS} days")
     if unmarked := sum(bool(server.introducers) != (CLOSED in server.handicaps) for server in grid.servers):
         print(f"Ports:  the roster is out of date on {counted(unmarked, 'server')}; 'tenfold coop refresh' mends that")

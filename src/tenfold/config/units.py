@@ -38,6 +38,13 @@ def show_size(size_bytes: float) -> str:
     return f"{size_bytes:.3g} {unit}"
 
 
+def show_duration(seconds: int) -> str:
+    """Roughly, such as "3 hours"."""
+    unit_s, unit = (86_400, "day") if seconds > 86_400 else (3600, "hour") if seconds > 5400 else (60, "minute")
+    count = max(1, round(seconds / unit_s))
+    return f"{count:,} {unit}{'' if count == 1 else 's'}"
+
+
 def _amount(match: re.Match[str]) -> int:
     if doubt := THOUSANDS_OR_DECIMALS.fullmatch(match[1]):
         unit, decimals = match[0].removeprefix(match[1]), doubt[2].rstrip("0")

@@ -139,6 +139,7 @@ class Reporter:
             put_off_files=repair.put_off.files,
             put_off_bytes=repair.put_off.share_bytes,
             put_off_s=repair.put_off_s,
+            repair_time_s=self._repair.forecast.time_s(repair.left.files),
         )
         return access.described(status) if access else status
 

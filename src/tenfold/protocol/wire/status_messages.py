@@ -224,6 +224,8 @@ class Status(Message):
     """Those that it does not fetch yet, since the servers that it stands in for may come back."""
     put_off_s: Count = 0
     """How long it is until the first of those waits ends."""
+    repair_time_s: Count = 0
+    """How long the shares that it is fetching take at its recent pace. 0 if it has not got any lately."""
 
     @property
     def is_for_guest(self) -> bool:
