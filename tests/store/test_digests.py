@@ -14,7 +14,7 @@ from tenfold.protocol.file.summary import LOST, has_votes, is_settled
 from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.wire.compare_messages import CELL_BITS, Range
 from tenfold.store import digests
-from tenfold.store.packed import END
+from tenfold.store.packed import END, PackedTable
 from tenfold.store.store import PAYER_BYTES
 from tests.store.machine import simulate
 from tests.store.model import SHARE, ModelFile
@@ -103,3 +103,16 @@ def test_only_the_cells_that_have_changed_are_hashed_again(monkeypatch):
         await machine.run(work(await machine.start()))
 
     simulate(scenario)
+
+
+def test_a_table_takes_many_changes_at_once_as_it_does_one_by_one():
+    rng, at_once, singly = random.Random(0), PackedTable(2, 3), PackedTable(2, 3)
+    for _ in range(20):
+        keys = [rng.randbytes(2) for _ in range(rng.choice([1, 50, 900]))]
+        changes = {key: key + rng.randbytes(1) for key in keys}
+        changes |= {key: b"" for run in singly.runs(rng.randbytes(2)) for key in (run[:2], run[-3:-1])}
+        at_once.update(changes)
+        for key, record in changes.items():
+            singly.put(record) if record else singly.remove(key)
+        assert b"".join(at_once.runs()) == b"".join(singly.runs()) and len(at_once) == len(singly)
+        assert list(map(at_once.get, changes)) == list(changes.values())

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +33,9 @@ _DIGEST_AT = struct.calcsize(f"<32sIIIB{ANCHOR_BYTES}s32sQQQ")
 _DIGEST = struct.Struct(f"<32s{_DIGEST_AT - 32}xI{_CARD.size - _DIGEST_AT - 4}x")
 """A card's file and digest."""
 _SUMMED_RANGES = 256
+_REVIEW = struct.Struct(f"<32s{_DIGEST_AT - 28}xI{_CARD.size - _DIGEST_AT - 8}x")
+_SHARE_AT = struct.calcsize("<32sIII")
+_SHARE = struct.Struct(f">H{_SHARE_AT - 2}xB{_CARD.size - _SHARE_AT - 1}x")
 _BUCKET_BITS = 12
 _FRAME_BYTES = 64 << 10
 _SLACK_BYTES = 16 << 10
@@ -172,6 +176,16 @@ class Archive:
                     if lo <= int.from_bytes(card.file[:2]) < hi and card.owner.startswith(owner):
                         yield card
                 await self._volume.breathe()
+
+    def due(self, now_s: int) -> list[bytes]:
+        """In order, the files whose `review_s` has come."""
+        found = chain.from_iterable(map(_REVIEW.iter_unpack, self._cards.values()))
+        return sorted(index for index, review_s in found if review_s <= now_s)
+
+    def shares(self, bits: int) -> set[tuple[int, int]]:
+        """The first bits of each card's index, with its share number."""
+        found = set(chain.from_iterable(map(_SHARE.iter_unpack, self._cards.values())))
+        return {(start >> 16 - bits, share) for start, share in found}
 
     def digest_sums(self, lo: int, hi: int) -> list[int]:
         """For each last byte of an index, the XOR of the digests in a range of `cards`. It is kept up to date."""

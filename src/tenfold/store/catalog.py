@@ -138,15 +138,17 @@ class Catalog:
         mirrors, table = self.mirrors, self._heads.table
         if not (await self._choose_root() and (newest := await self._read_frame(self.root.frame))):
             return False
-        earlier = _decode_frame(newest).earlier
+        earlier, changes = _decode_frame(newest).earlier, [dict[bytes, bytes]() for _ in range(256)]
         for spot in earlier:
             if data := await self._read_frame(spot):
-                self._take_frame(spot, data)
-        self._take_frame(self.root.frame, newest)
+                self._take_frame(spot, data, changes)
+        self._take_frame(self.root.frame, newest, changes)
         if len(self._frames) <= len(earlier):
             table.replace(b"", END, b"")
             self._frames = []
             return False
+        for some in changes:
+            table.update(some)
         self._heads.count_table()
         self._is_renewing = False
         mirrors.hold((piece[:2] for frame in self._frames for piece in mirrors.pieces(frame.spot)), FRAME_WIDTH)
@@ -183,14 +185,17 @@ class Catalog:
         self.has_worn_frames |= is_worn
         return data
 
-    def _take_frame(self, spot: Spot, data: bytes) -> None:
+    def _take_frame(self, spot: Spot, data: bytes, changes: list[dict[bytes, bytes]]) -> None:
+        """`changes` gathers, by first byte, the heads that no later slice has. An empty one has been removed."""
         frame, table = _decode_frame(data), self._heads.table
         if not frame.start:
             self.meta, self.sums, self.lengths = {}, Counter(), {}
         self.lengths |= frame.lengths
         self._apply(frame.meta, frame.sums)
         for head in frame.heads:
-            table.put(head) if len(head) == HEAD_BYTES else table.remove(head)
+            changes[head[0]][head[:HASH_BYTES]] = head if len(head) == HEAD_BYTES else b""
+        for byte in range(frame.start[0] if frame.start else 0, frame.stop[0] + 1):
+            changes[byte] = {key: head for key, head in changes[byte].items() if not frame.start <= key < frame.stop}
         table.replace(frame.start, frame.stop, frame.slice)
         self._note_frame(spot, frame, len(data))
 

@@ -295,7 +295,7 @@ class Heads:
     def between(self, lo: bytes, hi: bytes) -> Iterator[tuple[bytes, bytes]]:
         """Indexes in order, with their summaries. Not to be kept across a change."""
         found: Iterator[tuple[bytes, bytes]]
-        found = (one for run in self.table.runs(lo, hi) for one in _SUMMARY.iter_unpack(run))
+        found = chain.from_iterable(map(_SUMMARY.iter_unpack, self.table.runs(lo, hi)))
         if added := self._added[bisect_left(self._added, lo) : bisect_left(self._added, hi)]:
             found = heapq.merge(found, ((index, b"") for index in added))
         return ((one[0], self.last_change(one[0])[1]) if one[0] in self._newer else one for one in found)

@@ -5,7 +5,7 @@ lie end to end in short *pages*. A change moves at most one page's bytes, howeve
 """
 
 from bisect import bisect, bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 PAGE_RECORDS = 256
 END = b"\xff" * 33
@@ -60,6 +60,21 @@ class PackedTable:
             if number and (not page or 2 * joined_bytes <= PAGE_RECORDS * self._record_bytes):
                 self._pages[number - 1] += page
                 del self._pages[number], self._starts[number]
+
+    def update(self, changes: Mapping[bytes, bytes]) -> None:
+        """Puts many records, by key. An empty one removes its key. Each page is made anew only once."""
+        keys, at, width = sorted(changes), 0, self._record_bytes
+        while at < len(keys):
+            number = bisect(self._starts, keys[at])
+            lo, hi = self._starts[number - 1], self._starts[number] if number < len(self._starts) else END
+            page, end = bytes(self._pages[number - 1]), bisect_left(keys, hi, at)
+            records = {
+                page[start : start + self._key_bytes]: page[start : start + width]
+                for start in range(0, len(page), width)
+            }
+            records.update((key, changes[key]) for key in keys[at:end])
+            self.replace(lo, hi, b"".join(map(records.__getitem__, sorted(records))))
+            at = end
 
     def _cut(self, key: bytes) -> int:
         """Have a page start at this key. Returns its number."""

@@ -199,8 +199,8 @@ class Keeper:
         return headers[: next((count for count, size in enumerate(sizes) if size >= short_bytes), 0)]
 
     async def _review(self) -> None:
-        async for card in self._archive.cards():
-            if card.review_s * 10**6 <= self._host.wall_us():
-                with suppress(UnreadError):
-                    async with KeptList.changing(self._shares, card.file) as kept:
-                        await kept.tidy(0)
+        for index in self._archive.due(self._host.wall_us() // 10**6):
+            with suppress(UnreadError):
+                async with KeptList.changing(self._shares, index) as kept:
+                    await kept.tidy(0)
+            await asyncio.sleep(0)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file import danger
 from tenfold.protocol.file.quorums import READ_QUORUM, WRITE_QUORUM
@@ -123,9 +123,11 @@ class Reviews:
         if not await self.compare(group, list(present.values()), take):
             raise Refusal(Reason.NOT_HELD, "no holder listed its files")
         # Summaries do not tell share numbers apart.
-        async for index, _ in table.scan(self._store, group):
-            state = await self._store.peek(index) if self._store.shares(index) - {share} else None
-            if state and state.head and state.held(share) != state.head:
+        others = (other for other in range(TOTAL_SHARES) if other != share)
+        for index in sorted({index for other in others for index in table.with_share(self._store, group, other)}):
+            await asyncio.sleep(0)
+            state = await self._store.peek(index)
+            if state.head and state.held(share) != state.head:
                 await self._finish([self._jobs.want(index, share, danger.ROUTINE)])
         await self._store.sync()
 

@@ -120,8 +120,9 @@ class Surplus:
         if self._store.fresh:
             async for index, _ in table.scan(self._store, Group(0, 0)):
                 found.update((Group.of(index, bits), share) for share in self._store.shares(index))
-        for index, shares in (await self._giver.files(Group(0, 0))).items():
-            found.update((Group.of(index, bits), share) for share in shares)
+        found.update((Group(bits, prefix), share) for prefix, share in self._store.archive.shares(bits))
+        for index in self._store.superseded():
+            found.update((Group.of(index, bits), share) for share in self._giver.shares(index))
         with suppress(DiskFullError):  # It is better to start, and serve what it has.
             for group, share in sorted(found - self._marks.keys()):
                 self.mark(group, share)
