@@ -235,6 +235,7 @@ async def test_holders_whose_clocks_differ_hold_the_same_version_of_a_busy_file(
     for number in range(1, 13):
         await file.write(0, b"%02d" % number)
         assert await file.read() == b"%02d" % number
+        await asyncio.sleep(0.1)  # A reply that was in flight as the clocks jump would seem seven minutes slow.
         await later(world, 7 / 1440, reviewed=False)
     assert await held(grid, file, night) == await held(grid, file, holders=1) == [b"05"]
 
