@@ -59,11 +59,12 @@ def _own_file(pid: int) -> TextIO:
 def _install() -> None:
     serve, reply, numbers = Connection._serve, Connection._reply, itertools.count()
 
-    async def traced_serve(connection: Connection, number: int, request: Any, held_bytes: int) -> None:
-        if (kind := _KINDS.get(type(request))) and not next(numbers) % _ONE_IN:
-            traced = _open[id(connection), number] = _Request(kind, connection.channel.waited_s, time.monotonic())
+    async def traced_serve(connection: Connection, number: int, request: Any, *rest: Any) -> None:
+        if (kind := _KINDS.get(type(request))) and number and not next(numbers) % _ONE_IN:
+            now, arrived_at = time.monotonic(), rest[-1]
+            traced = _open[id(connection), number] = _Request(kind, now - (arrived_at or now), now)
             _current.set(traced)
-        await serve(connection, number, request, held_bytes)
+        await serve(connection, number, request, *rest)
 
     def traced_reply(connection: Connection, number: int, message: Any) -> None:
         if traced := _open.pop((id(connection), number), None):

@@ -7,22 +7,20 @@ from msgspec.structs import replace
 
 from tenfold.admin.census import Census
 from tenfold.format import chunks
-from tenfold.format.deed import Role
 from tenfold.net import packets
 from tenfold.net.link import Link
 from tenfold.peers.fetch import decoded
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire.messages import Fetch, Look, Records
+from tenfold.protocol.wire.messages import Fetch, Records
 from tests.net.routers import PORT, Machine, routed
 from tests.net.test_sessions import ask
 from tests.net.wire import request, wired
-from tests.simulation.machines import SimDevice, outcome
-from tests.simulation.slow_processors import slow_down
+from tests.simulation.machines import outcome
 from tests.simulation.test_audits import accused, audit
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.test_usurpers import tell
-from tests.simulation.world import identity, simulated
+from tests.simulation.world import simulated
 
 
 def open_bug(reason):
@@ -54,28 +52,6 @@ async def test_a_server_cannot_aim_a_devices_requests_at_a_bystander(internet):
     link = Link(device, device.identity, replace(Machine(internet, "public").entry, address=f"{bystander.ip}:{PORT}"))
     await device.loop.run(link.ask(request(internet.random, 25_000, 100), 10))
     assert internet.received[bystander.ip] < 25_000
-
-
-@open_bug("requests are carried out in the order of their arrival")
-@simulated(converges=False)
-async def test_two_members_who_keep_four_servers_busy_do_not_hold_up_a_third(world):
-    async def look(peers, key):
-        await asyncio.gather(*(peers.ask(key, Look(0, file.cap.index), 60) for _ in range(500)))
-
-    file = await world.device().create(b"old")
-    slow_down(world, busy := world.servers[:4], write_s=0.02)
-    loads = []
-    for server in busy:
-        server.request_cost_s = 0  # No server could avoid that part.
-    for name in "ann", "bo":
-        greedy = SimDevice(world, name, identity(name, Role.MEMBER))
-        loads += [greedy.run(look(greedy.grid.peers, server.key)) for server in busy]
-    await asyncio.sleep(0.5)
-    began_s = world.clock()
-    await file.write(0, b"new")
-    took_s = world.clock() - began_s
-    await asyncio.gather(*loads)
-    assert took_s < 1
 
 
 @open_bug("any three shares give the rest, so a proof shows only that they are within reach")

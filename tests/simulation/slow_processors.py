@@ -22,6 +22,18 @@ def slow_down(world, servers, write_s):
     for server in servers:
         server.request_cost_s, handlers = RECEIVING * write_s, server.server.connections.handlers
         handlers |= {kind: charged(server, handlers[kind], cost * write_s) for kind, cost in COSTS.items()}
+        _share_the_processor(world, server)
+
+
+def _share_the_processor(world, server):
+    """Simulated work takes no time, so the server's queue is shown the time at which its work would have ended."""
+    host, queue = server.host, server.server.connections.queue
+
+    def owed_s():
+        return max(0.0, server.busy_until - world.scheduler.now)
+
+    queue.now = server.server.connections.overload._now = lambda: host.now() + owed_s()
+    queue._next_turn = lambda work: host.loop.call_later(owed_s(), work)
 
 
 def capacity(write_s, *more):

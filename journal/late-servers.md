@@ -1,0 +1,51 @@
+# A late server does first what somebody waits for
+
+## The problem
+
+On [1,000 servers](where-the-time-goes.md), a few starved machines took a save's p99 from 1.3 to 65 s while a quarter of the cores were idle. The cause was only inferred there.
+`python -m bench.weak_servers` reproduces it in the simulator. Six of 20 servers get twice the load that they can carry, and the others are unloaded. 80% of the operations on files with four weak holders failed, and the p99 of *all other* files was 15 s.
+
+| Cause | Why it has no bound |
+|---|---|
+| Every request goes to all ten holders. A weak server spends nearly all its time on files whose other holders have long since answered | Its queue grows with work that nobody waits for |
+| A server's refusals bite only where four holders refuse | So they fall on just the files that need it, and relieve it of almost nothing. Its arc closes, and those files starve |
+| A device has one window for all its files | One such file narrows it to two, and the healthy files queue behind |
+| A server carried out up to 1,024 requests before it looked at anything else | A finished sync waited for the whole batch, and a notice for several. That, and not the disk, is probably the 4 s that notices "waited for syncs" |
+
+## How a server can tell that it is not needed
+
+| Option | Result |
+|---|---|
+| The device marks requests as needed when four holders are late | Argued. It changes four messages, a new device knows nothing of the holders, and older devices would all count as unneeded |
+| The device urges the holders when a round is held up | Argued. One more request for each, just when all are overloaded |
+| Newest first, and drop what is old | Argued. A needed write is then dropped as often as any other, and each drop costs a repair, which is dearer than the write |
+| **A write's notice has arrived while the write still waits** | Chosen. The notice exists only once seven others have stored the version. It needs no new message |
+
+Where all ten are equally late, the notice also reaches the slowest three before their turn. To put those writes off would leave every save on seven disks, and the debt would never be paid.
+So the notice must have come in under half of the wait. `test_holders_that_are_equally_late_put_no_write_off` checks that.
+
+A write that is put off is kept, and not dropped, since after a pause of a few seconds every waiting write has its notice. Later writes to the file wait 0.3 s for their own notices.
+Otherwise each would be built on a missing version, and start a repair that no budget holds back.
+
+## Each step
+
+Simulated, one seed. A write costs a weak server 20 ms, and any request 3 ms more. Times are saves' p99.
+
+| Weak servers at twice their capacity, for 15 s | Files with four weak holders: failed; p99 | Other files |
+|---|---|---|
+| Before | 80%; 17 s | 15 s |
+| The queue, with writes put off | 11%; 7.8 s | 2.6 s |
+| And operations on healthy files pass the window | 11%; 8.8 s | 0.34 s |
+
+At twice the capacity, merely receiving the requests and answering the reads takes 93% of a weak server's time in this model, so little is left for the files that need it.
+At one and a half times, nothing fails, and the p99 is 0.39 s on those files and 0.34 s on the others.
+
+## What failed
+
+- **Every write before every read and claim.** Writes then never waited long enough to be put off, and reads waited in their place: 35% of the operations on the needy files failed, against 11%. Only a write whose claim has had its turn now goes first.
+- **Notices first, and nothing else changed.** Devices judge a server's queue by its round trips, and quick notices hid it. Claims are not timed at all, since they may wait for a turn. With eight flooding devices the queue grew to 5 s and outcomes became unknown.
+  A link now remembers the wait of the last reply that said "overloaded", claims included, and ignores notices' and polls' round trips meanwhile.
+- **One turn for each fellow server.** Nine servers that asked about overdue notices then had nine turns to the member's one, which made more notices overdue. They now share an eighth.
+- **No limit to a claim's wait.** With 20 devices, claims timed out at 3 s and were sent again, and the queue reached 12 s with almost nothing saved. A read or claim is now refused after 2 s, however few devices there are.
+- **Working three times as long as reading.** That was meant to keep a flood from taking all the time. But a weak server must read promptly to see the notices, and 43% of the needy operations failed at one and a half times its capacity. A slice now lasts 0.3 times the gap before it.
+- **A prompt "busy".** It made the weak holder look near, so devices counted on it and polled the council a round trip too late. The median save on healthy files went from 207 to 277 ms. That answer now counts as 150 ms late.
