@@ -63,6 +63,7 @@ def _described(code: CodeType) -> tuple[str, str, str]:
 def _sample(number: int, frame: FrameType | None) -> None:
     """The innermost frame that belongs to a part decides."""
     other = "loop", "?"
+    _counts[f"at {Path(frame.f_code.co_filename).stem}:{frame.f_code.co_name}" if frame else "at ?"] += _SAMPLE_S
     while frame:
         part, shared, name = _described(frame.f_code)
         if part:

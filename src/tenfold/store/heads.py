@@ -26,7 +26,7 @@ from tenfold.protocol.file.summary import (
     summarize,
 )
 from tenfold.store.mirrors import NOWHERE, Spot
-from tenfold.store.packed import PackedTable
+from tenfold.store.packed import END, PackedTable
 from tenfold.store.rows import Row, change_in, shares_in
 
 PAYER_BYTES = 8
@@ -128,6 +128,16 @@ def _marked(records: bytes, column: int) -> Iterator[bytes]:
         yield records[at * HEAD_BYTES : at * HEAD_BYTES + HASH_BYTES]
 
 
+def _unsettled_in(records: bytes) -> tuple[bytes, bytes]:
+    """The joined indexes of the unsettled files without copies, and of those with."""
+    found = _column(records, _SPOT_AT - 1, _UNSETTLES)
+    for byte in range(_FLOOR_AT, _FLOOR_AT + 8):
+        if records[byte::HEAD_BYTES] != records[byte + 8 :: HEAD_BYTES]:
+            found |= _column(records, byte) ^ _column(records, byte + 8)
+    copies = found and 255 * (_column(records, _SHARES_AT, _IS_SET) | _column(records, _SHARES_AT + 1, _IS_SET))
+    return b"".join(_marked(records, found & ~copies)), b"".join(_marked(records, found & copies))
+
+
 def users_among(records: bytes, pack: int) -> Iterator[Head]:
     """The heads of all rows that use a pack, and of a few others."""
     return _having(records, [(_FILTER_AT + byte, bit) for byte, bit in _filter_bits(pack)])
@@ -166,6 +176,8 @@ class Heads:
         self.loose: dict[bytes, None] = {}
         """Files with loose nodes, the longest unchanged first."""
         self.loose_nodes = 0
+        self._unsettled: tuple[PackedTable, PackedTable] | None = None
+        """As from `_unsettled_in`."""
         self.on_summary: Callable[[bytes], None] = lambda index: None
         """Hears of each file whose summary has changed, at the latest in the next `summarize`."""
 
@@ -184,15 +196,15 @@ class Heads:
         return sorted(found, key=lambda head: head.spot)
 
     def unsettled(self, lo: bytes, hi: bytes, *, with_copies: bool) -> Iterator[bytes]:
-        """The opposite of `summary.is_settled`."""
-        for run in self.table.runs(lo, hi):
-            found = _column(run, _SPOT_AT - 1, _UNSETTLES)
-            for byte in range(_FLOOR_AT, _FLOOR_AT + 8):
-                if run[byte::HEAD_BYTES] != run[byte + 8 :: HEAD_BYTES]:
-                    found |= _column(run, byte) ^ _column(run, byte + 8)
-            if found and with_copies:
-                found &= 255 * (_column(run, _SHARES_AT, _IS_SET) | _column(run, _SHARES_AT + 1, _IS_SET))
-            yield from _marked(run, found)
+        """The opposite of `summary.is_settled`. They are searched for once, and then kept up to date."""
+        if self._unsettled is None:
+            self._unsettled = PackedTable(HASH_BYTES, HASH_BYTES), PackedTable(HASH_BYTES, HASH_BYTES)
+            for table, found in zip(
+                self._unsettled, zip(*map(_unsettled_in, self.table.runs()), strict=True), strict=False
+            ):
+                table.replace(b"", END, b"".join(found))
+        runs = (run for table in self._unsettled[with_copies:] for run in table.runs(lo, hi))
+        return (run[at : at + HASH_BYTES] for run in runs for at in range(0, len(run), HASH_BYTES))
 
     def with_share(self, lo: bytes, hi: bytes, share: int) -> Iterator[bytes]:
         for run in self.table.runs(lo, hi):
@@ -238,6 +250,10 @@ class Heads:
             elif index in self._newer:
                 self._changes.put(_CHANGE.pack(head.number, index))
             self._retotal(index, self._newer.pop(index, old[1:3])[1], head.summary)
+        if self._unsettled and not is_settled(old.summary):
+            self._unsettled[bool(old.shares)].remove(index)
+        if self._unsettled and head.size and not is_settled(head.summary):
+            self._unsettled[bool(head.shares)].put(index)
         for one, sign in (old, -1), (head, 1):
             self.row_bytes += sign * one.size
             self.loose_nodes += sign * one.loose_nodes
