@@ -28,7 +28,7 @@ def main(path: str, start: int, stop: int) -> None:
                     print(f"  {name.removeprefix(f'{group}_ms_')} {total / count:.1f}")
     print("Each second")
     for name, total in totals.items():
-        if "_ms_" not in name:
+        if "_ms_" not in name and " " not in name:
             print(f"  {name} {total / (stop - start):.2f}")
     late = {
         name.partition(" ")[2]: round(tally.totals[f"late_{name}"] / count, 3)
