@@ -53,6 +53,8 @@ def test_late_holders_cost_no_round_trip(servers, hung):
         await asyncio.sleep(100)
         newcomer = await world.device().open(file.cap)
         assert await round_trips(world, newcomer.append(b"b")) == 3
+        if servers > 12:
+            assert await round_trips(world, (await world.device().open(file.cap)).read()) == 1
 
     script()
 
