@@ -98,7 +98,7 @@ async def remove_unless_changed(
             return await version()
         file = holder.session.file(entry.write_cap)
         now = file.last_seen if await presence(file) is Presence.EXISTS else None
-        return bool(now and version not in (now.version, now.last_change))
+        return bool(now and not now.is_as_at(version))
 
     async def check() -> None:
         if await has_changed():
