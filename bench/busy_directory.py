@@ -20,6 +20,7 @@ WAYS = {
     "put": lambda path, text: path.put(text),
     "empty": lambda path, text: path.create(),
     "directory": lambda path, text: path.mkdir(),
+    "symlink": lambda path, text: path.symlink("x"),
 }
 
 
@@ -42,7 +43,7 @@ async def add(grid, top, options, number, clock, waits, errors):
 
 
 async def check(grid, top, options, waits):
-    entries = {entry.name: entry for entry in await grid.path(top).entries() if entry.cap}
+    entries = {entry.name: entry for entry in await grid.path(top).entries()}
     assert entries.keys() >= waits.keys(), "a name is missing"
     contents = await asyncio.gather(*(grid.file(entries[name].cap).read() for name in waits if options.add in HAS_TEXT))
     assert contents == [name.encode() for name in waits if options.add in HAS_TEXT], "a file has other content"

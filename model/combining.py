@@ -7,7 +7,8 @@ children of one base, of which at most one is saved. On that it runs the product
 
 One device makes one append. The mailbox may show it any header at any time, with the receipt of any saved one, and may
 give any combiner every offer ever made, twice. Other writers combine or, like release 0.5.0, do not. Any of them may
-stop before its confirmation, and the device may give up at any step.
+stop before its confirmation, and the device may give up at any step. The append also stands for a change of
+rows, which a combiner may decline.
 """
 
 import functools
@@ -30,9 +31,12 @@ RULES = {
     "looks": "a device looks for its earlier attempts before it offers again",
     "receipt": "a call returns only on a receipt",
     "open": "an offer keeps the outcome open until a later version is saved",
+    "declined": "an offer of rows that is listed as declined leaves no trace",
 }
 SEED = bytes(32)
 VERSIONS = 3
+DECLINED = 99
+"""A place that no append has here."""
 
 
 class Made(NamedTuple):
@@ -87,11 +91,11 @@ def taken(offered, base, is_own, without):
     return list(offers.usable(sealed * 2, SEED, base, own)) * (1 + (without == "distinct"))
 
 
-def written(state, base, combined, own, without):
+def written(state, base, combined, own, without, declines=False):
     sequence, content, others = len(state.versions) + 1, base.content + "o" * bool(combined), {}
     for offer in combined:
-        others[offer.tag_at(len(content) - len(base.content))] = offer.mark
-        content += "x"
+        others[offer.tag_at(DECLINED if declines else len(content) - len(base.content))] = offer.mark
+        content += "x" * (not declines or without == "declined")
     replaced = [name for name, _ in state.landed] if own is not None else []
     listed, forgotten = editors.next_editors(
         base, tag(sequence), replaced, sequence, 0, {} if without == "listed" else others
@@ -107,7 +111,7 @@ def looked(state, header, floor):
     attempts.results, attempts.open = dict(state.landed), list(state.open)
     for offer, base in state.offered:
         if (place := offer.place_in(header.editors)) is not None:
-            attempts.results[offer.tag_at(place)] = (len(base.content) + place,)
+            attempts.results[offer.tag_at(place)] = ("failed" if place == DECLINED else len(base.content) + place,)
     found = attempts.results_in(header, floor)
     return state._replace(landed=tuple(attempts.results.items()), open=tuple(attempts.open)), found
 
@@ -139,7 +143,8 @@ def steps(state, without, most):
     bases = state.live() if len(state.versions) <= most else []
     for base in bases:
         for combined in [], taken(state.offered, base, False, without):
-            yield written(state, base, combined, None, without)[0]
+            for declines in {False, bool(combined)}:
+                yield written(state, base, combined, None, without, declines)[0]
     for made in state.live()[1:]:
         yield state._replace(saved=(*state.saved, made.sequence))
     if state.told is None:

@@ -9,6 +9,7 @@ FAILURES = {
     "distinct": ("applied twice",),
     "not own": ("applied twice",),
     "listed": ("applied twice",),
+    "declined": ("applied although it failed",),
     "looks": ("applied twice",),
     "receipt": ("not where its caller was told",),
     "open": ("applied although it failed",),

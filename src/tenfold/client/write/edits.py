@@ -2,8 +2,9 @@
 
 import asyncio
 import dataclasses
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
+from typing import Protocol
 
 from msgspec import Struct, field
 
@@ -15,7 +16,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
-from tenfold.protocol.file.offers import Appended
+from tenfold.protocol.file.offers import Appended, RowChange
 
 SMALL_BYTES = 72 << 10
 """A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
@@ -23,6 +24,23 @@ SMALL_BYTES = 72 << 10
 
 class Deferred(Exception):
     """An edit raises this if its caller will apply it again or give it up, and so learns nothing about the base."""
+
+
+class Declined(Exception):
+    """The rows were not as an offer had guessed, so its edit was not applied."""
+
+
+class RowEdit(Protocol):
+    """An edit of a directory that another device may save. See `directory/stored/offering.py`."""
+
+    async def guess(self, draft: Draft) -> tuple[tuple[RowChange, ...], object] | None:
+        """What to offer on the draft's base, and the edit's result if that is applied. It fetches nothing."""
+
+    async def fetch_for(self, changes: Iterable[RowChange], draft: Draft) -> None:
+        """Brings the pages that others' offers need, all at once."""
+
+    async def apply(self, changes: Sequence[RowChange], draft: Draft) -> bool:
+        """For another's offer. If this returns False, the draft is to be thrown away."""
 
 
 class Results(Struct):
@@ -70,6 +88,8 @@ class Edit(Struct, eq=False):
     """If it would replace the content of a file that has no history, the file is first given one."""
     appended: Appended | None = None
     """If it succeeds on a base, this is all that it does there. So another device may do it: see `posting.py`."""
+    rows: RowEdit | None = None
+    """The same for a directory."""
     progress: Progress | None = None
     queued_at: float = 0.0
     fetching: asyncio.Task[None] | None = None

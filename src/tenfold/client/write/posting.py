@@ -1,4 +1,4 @@
-"""One batch of small appends, which another device may save. `protocol/file/offers.py` has the rules.
+"""One batch of small appends or of new names, which another device may save. `protocol/file/offers.py` has the rules.
 
 claim ── turned away ──► post an offer ── a receipt for a version that lists it ──► saved
   ▲                       │  │  ▲   │
@@ -9,6 +9,7 @@ claim ── turned away ──► post an offer ── a receipt for a version 
 import re
 from contextlib import suppress
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tenfold.client.read.snapshot import Stat
@@ -16,7 +17,7 @@ from tenfold.client.write.claims import Proposal
 from tenfold.client.write.combiner import Combiner
 from tenfold.client.write.crowd import Crowd
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.edits import Results, apply_all
+from tenfold.client.write.edits import Declined, Results, apply_all
 from tenfold.client.write.line import Batch
 from tenfold.client.write.once import Landed
 from tenfold.client.write.spool import Spool
@@ -28,7 +29,7 @@ from tenfold.net.link import Link
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import Survey
 from tenfold.protocol.file import offers
-from tenfold.protocol.file.offers import Appended, Offer
+from tenfold.protocol.file.offers import Appended, Offer, RowChange
 from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
 from tenfold.protocol.file.saving import Session
 from tenfold.protocol.membership.credits import credit_by
@@ -36,6 +37,10 @@ from tenfold.protocol.wire.mailbox_messages import HELD_S, Post, Posted
 from tenfold.protocol.wire.messages import Refused
 
 _MOST_MISSES = 12
+_MOST_MISSES_OF_ROWS = 48
+"""Most that add names are new to the directory, so a large crowd has to wait for places among its editors."""
+_MOST_WAITS = 4
+"""So often it takes a mailbox's word that a combiner is still at work."""
 _MOST_LETDOWNS = 2
 _SURROGATE = re.compile("[\ud800-\udfff]")
 """Python makes these of bytes that are not UTF-8. An offer cannot carry them."""
@@ -53,12 +58,17 @@ class Posting:
         self._finder, self._host = crowd.finder, crowd.finder.peers.host
         self._offers: dict[Header, Offer] = {}
         """By base."""
+        self._guessed: dict[Header, list[object]] = {}
+        """By base, what the edits of a directory give if that offer is applied."""
+        self._count = len(batch.edits)
         self._misses = self._letdowns = 0
         self._waited_at: tuple[Link, Header] | None = None
         """The mailbox at which nothing happened, and the base then."""
 
     @classmethod
     def of(cls, crowd: Crowd, batch: Batch, session: Session) -> "Posting | None":
+        if all(edit.rows for edit in batch.edits):
+            return None if batch.was_refused else cls(crowd, batch, session, [])
         lines = [edit.appended for edit in batch.edits if edit.appended]
         if not (len(batch.edits) == len(lines) <= offers.MAX_OFFERED_LINES) or batch.was_refused:
             return None
@@ -109,7 +119,7 @@ class Posting:
         for base, offer in self._offers.items():
             place = offer.place_in(editors)
             if place is not None and (tag := offer.tag_at(place)) not in self._batch.attempts.results:
-                self._batch.attempts.results[tag] = self._results(header, base.size + place)
+                self._batch.attempts.results[tag] = self._results(header, base, place)
                 self._session.note_tag(tag)
 
     def end(self, saved: Header | None, began_at: float) -> None:
@@ -122,7 +132,8 @@ class Posting:
 
     async def _post_at(self, mailbox: Link, base: Header, spool: Spool) -> tuple[Results | None, Header]:
         seed, is_listed = self._crowd.signer.seed, bool(self._look_in(base, is_saved=False))
-        for _ in range(_MOST_MISSES):
+        waits = 0
+        for _ in range(_MOST_MISSES if self._lines else _MOST_MISSES_OF_ROWS):
             sealed = b"" if is_listed else (await self._offer_on(base, spool)).sealed(seed, base)
             post = Post(self._crowd.writer, base.version, sealed, self._misses)
             reply = await mailbox.ask(post, HELD_S + 2 * mailbox.overdue_s(), patient=True)
@@ -130,7 +141,11 @@ class Posting:
                 break
             if reply.combines:
                 self.combiner = Combiner(self._crowd, mailbox, {offer.tag for offer in self._offers.values()})
+                if not self._lines:
+                    self.combiner.remind()
                 raise _OwnTurn
+            if reply.is_pending and not self._lines and (waits := waits + 1) <= _MOST_WAITS:
+                continue
             if not reply.header:
                 self._waited_at = mailbox, base
                 return None, base
@@ -162,22 +177,33 @@ class Posting:
         if base in self._offers:
             return self._offers[base]
         finder, random, identity = self._finder, self._host.random, self._finder.peers.identity
-        is_as_begun = self._batch.is_wanted and len(self._batch.edits) == len(self._lines)  # See `Line.top_up`.
+        is_as_begun = self._batch.is_wanted and len(self._batch.edits) == self._count  # See `Line.top_up`.
         if base.version <= self._crowd.offered_on or base.section(Tag.HEIR) or not is_as_begun:
             raise _OwnTurn
-        tried = await apply_all(self._batch.edits, Draft(finder.presume(base), spool))
-        if any(failure for _, failure in tried.each):
+        draft = Draft(finder.presume(base), spool)
+        rows = () if self._lines else await self._guess_rows(base, draft)
+        if self._lines and any(failure for _, failure in (await apply_all(self._batch.edits, draft)).each):
             raise _OwnTurn
         marks = offers.least_mark(base, self._host.wall_us()), *(offer.mark for offer in self._offers.values())
         tag, mark = random.randbytes(SESSION_BYTES), max(marks) + random.randrange(offers.MARKS)
-        offer = Offer(tag, mark, tuple(self._session.tags), tuple(self._lines))
+        offer = Offer(tag, mark, tuple(self._session.tags), tuple(self._lines), rows=rows)
         credit = credit_by(identity, finder.peers.groups.roster, finder.read_key, offer.digest(base))
         self._batch.attempts.open.append((base.sequence, mark))
         return self._offers.setdefault(base, replace(offer, credit=credit))
 
-    def _results(self, header: Header, offset: int) -> Results:
+    async def _guess_rows(self, base: Header, draft: Draft) -> tuple[RowChange, ...]:
+        guesses = [guess for edit in self._batch.edits if edit.rows and (guess := await edit.rows.guess(draft))]
+        rows = tuple(change for changes, _ in guesses for change in changes)
+        if not rows or len(guesses) < self._count or len(msgpack.encode(rows)) > offers.MAX_OFFERED_BYTES:
+            raise _OwnTurn
+        self._guessed[base] = [result for _, result in guesses]
+        return rows
+
+    def _results(self, header: Header, base: Header, place: int) -> Results:
         """Others' appends follow in that version. So the result's sorts before it, and matches no `if_version`."""
-        results = Results()
+        if not self._lines:
+            return Results([(None, Declined()) if place else (result, None) for result in self._guessed[base]])
+        results, offset = Results(), base.size + place
         for line in self._lines:
             results.each.append((Landed(offset), None))
             offset += len(line.data)

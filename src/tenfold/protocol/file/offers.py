@@ -14,6 +14,9 @@ may drop, delay, repeat or misdirect any of them.
 5. Its call returns on a header that lists it and has a *receipt*: the combiner's word that seven holders have stored
    the notice. The notice itself would not do, since it is signed before any has.
 
+Changes to a directory's rows are offered in the same way. Their device only guesses what the base has, so a combiner
+may also list one as *declined*, which is an outcome like any other. See `client/directory/stored/offering.py`.
+
 `model/combining.py` checks this.
 """
 
@@ -34,6 +37,16 @@ PLACES = 1 << 16
 """An offer's bytes begin fewer than this after the end of its base."""
 MARKS = 1 << 12
 """A mark is drawn from so many, which makes up for most of what its tag gives to the place."""
+DECLINED = 1
+"""The place under which an offer of rows is listed if it was not applied."""
+
+
+class RowChange(msgspec.Struct, frozen=True, array_like=True):
+    """None stands for no row."""
+
+    key: str
+    old: bytes | None
+    new: bytes | None
 
 
 class Appended(msgspec.Struct, frozen=True, array_like=True):
@@ -49,9 +62,10 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     lines: tuple[Appended, ...]
     credit: bytes = b""
     """Its member's signature of the `digest`."""
+    rows: tuple[RowChange, ...] = ()
 
     def digest(self, base: Header) -> bytes:
-        return tagged_hash("offered", base.id + self.tag + msgspec.msgpack.encode(self.lines))
+        return tagged_hash("offered", base.id + self.tag + msgspec.msgpack.encode(self.rows or self.lines))
 
     def sealed(self, seed: bytes, base: Header) -> bytes:
         """`seed` is that of the file's signing key."""

@@ -38,6 +38,8 @@ class Posted(Message):
     header: Small = b""
     receipt: Small = b""
     combines: bool = False
+    is_pending: bool = False
+    """Instead of nothing: a combiner says that it is still at work, so post again."""
 
 
 class Collect(Message):
@@ -46,6 +48,9 @@ class Collect(Message):
     writer: Writer
     base: Small
     quiet_ms: Count
+    part: Count = 0
+    parts: Annotated[int, msgspec.Meta(ge=1, le=8)] = 1
+    """So many are sent together, and each gets its part of the offers. One long reply would first need a stream."""
 
 
 class Collected(Message):
@@ -58,6 +63,8 @@ class Confirm(Message):
     writer: Writer
     header: Small = b""
     receipt: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    is_pending: bool = False
+    """It has not finished yet, and needs no successor."""
 
 
 MailboxRequest = Post | Collect | Confirm

@@ -33,6 +33,8 @@ from tenfold.store.store import Store
 
 _COMBINER_S = 1.5
 """One that has been silent for this long gets a successor."""
+_LONGEST_TURN_S = 6.0
+"""So does one that says for this long that it is at work."""
 _LONGEST_COLLECTION_S = 0.3
 
 
@@ -65,9 +67,11 @@ class _Mailbox:
         self._timer = self._loop.call_later(_COMBINER_S, self._expire)
         self._expected: set[Connection] = set()
         """Those that have been told of the last version, and may post again."""
-        self._stirred_at = 0.0
+        self._stirred_at = self._appointed_at = 0.0
+        self._pending_until = 0.0
         self._all_here: asyncio.Event | None = None
         """During a collection."""
+        self._collection: tuple[Connection, Version, asyncio.Future[list[bytes]]] | None = None
 
     async def post(self, peer: Connection, post: Post) -> Posted:
         (version, news), self._stirred_at = self._news, self._loop.time()
@@ -82,13 +86,19 @@ class _Mailbox:
         self._waiting[waiting := _Waiting(peer, post, self._loop.create_future())] = None
         if not self._combiner or self._combiner.closed:
             self._appoint()
-        timer = self._loop.call_later(HELD_S, self._answer, waiting, Posted())
+        timer = self._loop.call_later(HELD_S, lambda: self._answer(waiting, Posted(is_pending=self._is_pending)))
         try:
             return await waiting.answer
         finally:
             timer.cancel()
 
-    async def collect(self, base: Header, quiet_s: float) -> list[bytes]:
+    async def collect(self, peer: Connection, base: Header, quiet_s: float) -> list[bytes]:
+        """The requests for the parts of one collection get the same list."""
+        if not self._collection or self._collection[:2] != (peer, base.version):
+            self._collection = peer, base.version, asyncio.ensure_future(self._collect(base, quiet_s))
+        return await asyncio.shield(self._collection[2])
+
+    async def _collect(self, base: Header, quiet_s: float) -> list[bytes]:
         self._extend()
         if self._news[0] != base.version:
             self._expected.clear()
@@ -113,6 +123,15 @@ class _Mailbox:
         if peer is self._combiner:
             self._appoint()
 
+    def note_pending(self, peer: Connection) -> None:
+        if peer is self._combiner and self._loop.time() < self._appointed_at + _LONGEST_TURN_S:
+            self._extend()
+            self._pending_until = self._loop.time() + _COMBINER_S
+
+    @property
+    def _is_pending(self) -> bool:
+        return self._loop.time() < self._pending_until
+
     def _in_order(self) -> list[_Waiting]:
         return sorted((one for one in self._waiting if not one.peer.closed), key=lambda one: -one.post.misses)
 
@@ -129,7 +148,8 @@ class _Mailbox:
 
     def _appoint(self) -> None:
         self._extend()
-        self._combiner = None
+        self._combiner = self._collection = None
+        self._appointed_at = self._loop.time()
         for first in self._in_order()[:1]:
             self._combiner = first.peer
             self._answer(first, Posted(combines=True))
@@ -155,11 +175,19 @@ class Mailboxes:
 
     async def collect(self, peer: Connection, request: Collect) -> Collected:
         box = await self._box(peer, request.writer)
-        return Collected(await box.collect(Header.parse(request.base), request.quiet_ms / 1000))
+        offers = await box.collect(peer, Header.parse(request.base), request.quiet_ms / 1000)
+        if request.parts > 1:  # They are wanted in datagrams, so only as many come as one version can take.
+            last = offers[MAX_COLLECTED // 2 :][: MAX_COLLECTED // 4]
+            offers = offers[: MAX_COLLECTED // 2 - len(last)] + last
+        first, end = (len(offers) * part // request.parts for part in (request.part, request.part + 1))
+        return Collected(offers[first:end])
 
     async def confirm(self, peer: Connection, request: Confirm) -> Done:
         box = await self._box(peer, request.writer)
-        box.confirm(peer, Header.parse(request.header) if request.header else None, request.receipt)
+        if request.is_pending:
+            box.note_pending(peer)
+        else:
+            box.confirm(peer, Header.parse(request.header) if request.header else None, request.receipt)
         return Done()
 
     async def _box(self, peer: Connection, writer: Writer) -> _Mailbox:

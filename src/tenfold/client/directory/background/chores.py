@@ -36,6 +36,8 @@ class Rider:
 
     key: str
     change: Callable[[Entry | None], Entry | None]
+    seen: Entry | None = None
+    """The row as it was written, if another device may save the change."""
     saved: bool = False
 
 
@@ -49,6 +51,7 @@ class Hold:
     give_up: Callable[[], object]
     due: float
     """When it is next renewed, by the loop's clock."""
+    is_arriving: bool = False
 
 
 @dataclass

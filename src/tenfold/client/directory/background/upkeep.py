@@ -4,7 +4,7 @@
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
@@ -40,6 +40,7 @@ T = TypeVar("T")
 
 STALLED_UPLOAD_S = 86_400
 """An upload that has not arrived takes no space, so it is given this long to outlast an outage."""
+_CROWDED_S = 3.0
 _REOPENING_S = 3.0
 """How long a lookup waits for what a dead restore has left to do. A large tree is finished in the background."""
 
@@ -78,12 +79,20 @@ class Upkeep:
 
     # ---- Changing ----
 
-    async def edit(self, function: Callable[[Rows], Awaitable[T]], *, freeing: list[Chore] | None = None) -> T:
+    async def edit(
+        self,
+        function: Callable[[Rows], Awaitable[T]],
+        *,
+        freeing: list[Chore] | None = None,
+        known: Sequence[Entry] | None = None,
+    ) -> T:
         """Runs `function` as one edit: again on the newer rows if another device saves first.
 
-        The chores that free what it discarded are added to `freeing`.
+        The chores that free what it discarded are added to `freeing`. See `Table.edit` for `known`.
         """
         riders = self._chores.take_riders(self.cap)
+        seen = [rider.seen for rider in riders if rider.seen]
+        known = [*known, *seen] if known is not None and len(seen) == len(riders) else None
 
         async def edit(rows: Rows) -> T:
             for rider in riders:
@@ -91,7 +100,7 @@ class Upkeep:
             return await function(rows)
 
         try:
-            result, written, hidden = await self.table.edit(edit, keep_base=True)
+            result, written, hidden = await self.table.edit(edit, keep_base=True, known=known)
         except legacy_renames.Unfinished as unsettled:
             with preparing():
                 await legacy_renames.finish(self, unsettled.entry)
@@ -154,15 +163,16 @@ class Upkeep:
     async def expecting_each(self, entries: list[Entry], *, replace: bool) -> AsyncIterator[list[Arrival]]:
         """The same for several, in one edit. If the block ends well, each must have been received or given up."""
 
-        async def expect(rows: Rows) -> None:
+        async def expect(rows: Rows) -> list[Entry]:
             for entry in entries:
                 await rows.check(entry, replace=replace)
             expected[:] = [await rows.hide(entry.without_caps(), State.EXPECTED) for entry in entries]
+            return expected[:]
 
         expected: list[Entry] = []
         try:
             with preparing():
-                await self.edit(expect)
+                expected[:] = await self.edit(expect, known=())
         except asyncio.CancelledError:  # The edit may be on its way.
             for row in expected:
                 self.give_up(row)
@@ -176,6 +186,17 @@ class Upkeep:
             raise
         for row in expected:
             self.let_go(row)
+
+    async def receive(self, function: Callable[[Rows], Awaitable[T]], rows: list[Entry], freeing: list[Chore]) -> T:
+        """The edit that gives expected files their names. A renewal would only wait behind it."""
+        holds = [hold for row in rows if (hold := self._chores.holds.get(row.name))]
+        try:
+            for hold in holds:
+                hold.is_arriving = True
+            return await self.edit(function, freeing=freeing, known=rows)
+        finally:
+            for hold in holds:
+                hold.is_arriving = False
 
     async def mend(self, entry: Entry) -> None:
         """If 0.2.0 has left another file's key in the entry, this sends the whole file."""
@@ -202,14 +223,14 @@ class Upkeep:
         if hold := self._chores.holds.get(row.name):
             hold.give_up = partial(self.let_go, row)
 
-    def later(self, key: str, change: Change) -> Chore:
+    def later(self, key: str, change: Change, seen: Entry | None = None) -> Chore:
         """Changes a row with the directory's next edit, or soon."""
-        rider = Rider(key, change)
+        rider = Rider(key, change, seen)
 
         async def ride() -> None:
             await self._chores.pause(self.cap, RIDE_S)
             if not rider.saved:
-                await self.edit(lambda rows: rows.swap_unless_moving(key, change))
+                await self.edit(lambda rows: rows.swap_unless_moving(key, change), known=[seen] if seen else None)
 
         chore = self._chores.start(self.cap, key, ride)
         self._chores.add_rider(self.cap, rider)
@@ -319,7 +340,7 @@ class Upkeep:
             is_new = old and old.cap == entry.cap and old.state is State.NEW
             return old.but(state=State.NAMED, until_s=0) if old and is_new else old
 
-        self.later(entry.name, made)
+        self.later(entry.name, made, entry)
 
     def _hold(self, row: Entry) -> None:
         now = asyncio.get_running_loop().time
@@ -347,8 +368,9 @@ class Upkeep:
         began_at = now()
         for hold in holds:
             hold.due = began_at + hold_s(self.session, state) / 3
-        await self.table.edit(renew)
-        self._chores.renewal_s = now() - began_at
+        if holds := [hold for hold in holds if not hold.is_arriving]:
+            await self.table.edit(renew, known=[hold.row for hold in holds])
+            self._chores.renewal_s = now() - began_at
 
     def _watch_each(self, hidden: list[Entry]) -> None:
         now = asyncio.get_running_loop().time()
@@ -375,16 +397,34 @@ class Upkeep:
             if not (
                 stalled and await presence(self.session.file(row.write_cap)) in (Presence.ABSENT, Presence.UNKNOWN)
             ):
-                await self._discard(row, partial(_given_up_if, row))
+                await self._discard_unless_crowded(row)
         elif now:
             self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))
 
+    async def _discard_unless_crowded(self, row: Entry) -> None:
+        """If this edit has to wait long for its turn, so may the one that is to renew the row or name its file."""
+        may_be_waiting = row.state is State.EXPECTED and self._now_s() < row.until_s + LONGEST_UPLOAD_HOLD_S
+        try:
+            async with asyncio.timeout(_CROWDED_S if may_be_waiting else None):
+                now = await self._change_hidden(row, partial(_given_up_if, row))
+        except TimeoutError:
+            self._chores.start(self.cap, row.name, partial(self._watch, row, HOLD_S[State.EXPECTED]))
+        else:
+            await self._free_if_discarded(now)
+
     async def _discard(self, row: Entry, change: Change) -> None:
+        await self._free_if_discarded(await self._change_hidden(row, change))
+
+    async def _change_hidden(self, row: Entry, change: Change) -> Entry | None:
         check = partial(check_uncontested, self.session, self.cap, row)
         with suppress(Contested, NotFoundError):  # Whoever deleted the directory has freed its rows.
-            now, _, _ = await self.table.edit(lambda rows: rows.swap(row.name, change), check=check)
-            if now and now.state is State.DISCARDED:
-                await self.free(now)
+            return (await self.table.edit(lambda rows: rows.swap(row.name, change), check=check))[0]
+        return None
+
+    async def _free_if_discarded(self, row: Entry | None) -> None:
+        with suppress(NotFoundError):
+            if row and row.state is State.DISCARDED:
+                await self.free(row)
 
     async def free(self, row: Entry) -> None:
         """Frees the file of a discarded row, and then drops the row."""
