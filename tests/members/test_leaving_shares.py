@@ -152,7 +152,6 @@ async def test_a_move_out_that_is_refused_costs_no_trash_however_little_room_is_
     assert outcomes == {False, True}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check takes a member over the quota for one at it")
 async def test_a_move_out_that_is_refused_costs_no_trash_of_a_member_who_is_over_the_quota():
     home = await Household.make("mkdir team", "alias team team", "fill team/d 100000", "fill old 150000", "rm old")
     home.world.quotas["ann"] = home.world.used_bytes("ann") - 100_000

@@ -314,12 +314,12 @@ class _Copy:
         """The trash would otherwise give way to the stage, or the first files, of a copy whose end is refused."""
         session, sizes = self._session, [node.stat.size for _, node in self._root.under() if node.stat]
         needed_bytes = sum(map(_charge_for, [_STAGE_BYTES, *sizes]))
-        if (free_bytes := await session.free_bytes()) < needed_bytes:
+        if (free_bytes := await session.balance_bytes()) < needed_bytes:
             trash_bytes, is_all = await session.trash.charged_bytes(member := session.peers.identity.admission.key)
             if trash_bytes and is_all and free_bytes + trash_bytes < needed_bytes:
                 error = RefusedError(
                     f"you are over quota: the copy of {self._name!r} needs {show_size(needed_bytes)},"
-                    f" and even without your trash only {show_size(free_bytes + trash_bytes)} would be free"
+                    f" and even without your trash only {show_size(max(0, free_bytes + trash_bytes))} would be free"
                 )
                 error.reason, error.owner, error.short_bytes = Reason.OVER_QUOTA, member, needed_bytes - free_bytes
                 raise error
