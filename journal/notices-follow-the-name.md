@@ -44,4 +44,4 @@ It found one fault that the model, which has a single directory, cannot show: a 
 ## What it costs
 
 - `rm` of a file takes two saves and one more read, where it took one save. `rm -r` and a restore take one save for each file, 32 at a time. Temporary files that skip the trash cost nothing more.
-- A file whose hard links go to trashes one at a time, one of them inside a tree, gets no notice, since the register cannot tell that the tree was removed.
+- A register cannot tell that a tree with one of its names was removed. So if none of a file's other names is known to be in use, the remover searches its own trees for them. A name in a trash that it cannot reach keeps the file open.

@@ -1,5 +1,7 @@
 """What is in a trash takes no save, and what has its name does, however its removal or restore was interrupted."""
 
+import itertools
+
 import pytest
 
 from tenfold.client.directory.errors import InTrashError
@@ -75,3 +77,32 @@ async def test_a_file_whose_hard_links_all_go_with_one_tree_takes_no_save():
     entries = await home.entries()
     await home.do("rm-r t")
     assert [await takes_saves(home, entries[name].cap) for name in ("t/g", "outside")] == [False, True]
+
+
+@pytest.mark.parametrize("last", ["rm u/g", "rm-r u"])
+async def test_a_file_takes_no_save_once_its_last_hard_link_has_followed_the_others_into_a_trash(last):
+    home = await Household.make(*TREE, "mkdir u", "ln t/d/f u/g", "rm-r t")
+    cap = (await home.entries())["u/g"].cap
+    assert await takes_saves(home, cap)
+    await home.do(last)
+    assert not await takes_saves(home, cap)
+    await home.do("restore t")
+    assert await takes_saves(home, cap)
+
+
+async def test_a_hard_link_that_is_made_from_a_removed_tree_takes_saves():
+    home = await Household.make(*TREE, "alias d t/d", "rm-r t", "ln d:f g", "put g late")
+    assert await home.files() == {"g": "late"}
+
+
+async def test_a_save_to_a_hard_linked_file_during_its_move_out_of_a_share_is_under_its_other_name():
+    for steps in itertools.count(0, 5):
+        home = await Household.make(*TREE, "ln t/d/f t/stays", "alias t t")
+        cap = (await home.entries())["t/d/f"].cap
+        async with home.asleep("mv t/d d", steps, secret=b"") as mover:
+            if not mover.slept:
+                break
+            had_moved = "t/d/f" not in await home.entries()
+            assert await takes_saves(home, cap)
+        files = await home.files()
+        assert (files["t/stays"], files["d/f"]) == ("late", "first" if had_moved else "late")

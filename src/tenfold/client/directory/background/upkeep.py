@@ -128,7 +128,7 @@ class Upkeep:
                 if freeing is not None and row.register:  # Its other names must show the new count.
                     freeing.append(chore)
                 chore = self._chores.start(
-                    self.cap, row.name, partial(notices.after_removal, self.session, self.cap, row)
+                    self.cap, row.name, partial(notices.after_own_removal, self.session, self.cap, row)
                 )
                 posting.append(chore)
             elif row.hidden and row.name not in self._chores.holds:

@@ -71,7 +71,7 @@ async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: s
             while not await Register(session, entry).begin():
                 entry = entry.but(register=new_token(session))
             await rows.set(entry.name, entry)
-        return entry
+        return entry.but(is_reopening=entry.is_reopening or rows.is_in_trash)  # Caps reach into a removed tree.
 
     async def arrive(change: Change, entry: Entry, move: Move, rows: Rows) -> None:
         await rows.check(entry, replace=False)

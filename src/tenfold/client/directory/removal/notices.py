@@ -25,6 +25,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
+from itertools import compress
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
@@ -63,15 +64,36 @@ async def add(draft: Draft) -> None:
 # ---- Following a name ----
 
 
-async def after_removal(session: Session, holder: Cap, row: Entry) -> None:
-    """For a row that is bound for the trash. The removal stands whether or not this works."""
-    chores = session.chores
+async def after_removal(session: Session, holder: Cap, row: Entry) -> list[Entry]:
+    """For a row that is bound for the trash. The removal stands whether or not this works.
+
+    Returns the files under it that have got no notice because they have another name.
+    """
+    chores, linked = session.chores, list[Entry]()
     if row.counted and not row.name.endswith(How.CLOSED):
         async with chores.posting.setdefault(row.name, asyncio.Lock()):
             if row.name not in chores.posted:
                 with suppress(TenfoldError):
-                    await _follow(session, holder, row, is_trashed=True)
+                    linked = await _follow(session, holder, row, is_trashed=True)
                     chores.note_posted(row.name)
+    return linked
+
+
+async def after_own_removal(session: Session, holder: Cap, row: Entry) -> None:
+    """The remover also sees to files whose other names all lie in trashes. Only a search of its trees can tell."""
+
+    async def may_be_unused(file: Entry) -> bool:
+        return not await Register(session, file).confirmed() - {file.token}
+
+    async def unused(files: list[Entry]) -> list[Entry]:
+        names = {(item.entry.cap, item.entry.token) for item in await session.trash.removed()} if files else set()
+        counted = await each(files, lambda file: Register(session, file).tokens())
+        return [file for file, own in zip(files, counted, strict=True) if all((file.cap, one) in names for one in own)]
+
+    linked = await after_removal(session, holder, row)
+    closing = await unused(list(compress(linked, await each(linked, may_be_unused))))
+    await each(closing, lambda file: _post(session, file.but(owned=True, register=0)))
+    await each({*closing} - {*await unused(closing)}, lambda file: _lift(session, file, TRASHED))
 
 
 async def after_return(table: Table, entry: Entry) -> None:
@@ -110,14 +132,20 @@ def refilling(session: Session, directory: Cap) -> Iterator[None]:
         session.chores.refilling.remove(directory)
 
 
-async def _follow(session: Session, holder: Cap, top: Entry, *, is_trashed: bool) -> None:
-    """Only whoever has brought the name back knows that no freeing has won, and lifts that notice too."""
+async def _follow(session: Session, holder: Cap, top: Entry, *, is_trashed: bool) -> list[Entry]:
+    """Returns what `_post` does, if the entry is in the trash.
+
+    Only whoever has brought the name back knows that no freeing has won, and lifts that notice too.
+    """
     lifted = (TRASHED, ENDING) if top.is_reopening else (TRASHED,)
     for _ in range(_PASSES):
-        await (_post(session, top) if is_trashed else _lift(session, top, *lifted))
+        linked = await _post(session, top) if is_trashed else []
+        if not is_trashed:
+            await _lift(session, top, *lifted)
         was_trashed, is_trashed = is_trashed, await _is_trashed(Table(session, holder), top)
         if is_trashed == was_trashed:
-            return
+            return linked
+    return []
 
 
 async def _follow_departed(session: Session, listed: dict[Cap, list[Entry]], *, were_trashed: bool) -> None:
@@ -168,16 +196,17 @@ async def _lies_in_trash(holder: Table, entry: Entry) -> bool:
 # ---- Posting ----
 
 
-async def _post(session: Session, top: Entry) -> None:
-    """A directory is listed once it takes no new name, so nothing in it is missed. What has another name lives on.
+async def _post(session: Session, top: Entry) -> list[Entry]:
+    """A directory is listed once it takes no new name, so nothing in it is missed. Returns the files with other names.
 
-    What cannot be saved is passed over. Release 0.7.0 lifts only the notices of directories, so while it may take part
-    no file gets one.
+    What has another name lives on. What cannot be saved is passed over. Release 0.7.0 lifts only the notices of
+    directories, so while it may take part no file gets one.
     """
 
     async def visit(entry: Entry) -> list[Entry]:
         with suppress(TenfoldError):
             if entry.register and not {*await Register(session, entry).tokens()} <= tokens[entry.cap]:
+                linked[entry.cap] = entry
                 return []
             entered.add(entry.cap)
             with suppress(TenfoldError, _Needless):
@@ -201,11 +230,13 @@ async def _post(session: Session, top: Entry) -> None:
     kinds = {Kind.DIRECTORY, *[Kind.FILE] * (PROTOCOL_6 in session.peers.groups.roster.features)}
     tokens, entered, level = defaultdict[Cap | None, set[int]](set), set[Cap | None](), [top]
     listed: dict[Cap, list[Entry]] = {}
+    linked: dict[Cap | None, Entry] = {}
     while level := [one for one in level if one.counted and one.kind in kinds and one.cap not in entered]:
         for entry in level:
             tokens[entry.cap].add(entry.token)
         level = [one for below in await each({one.cap: one for one in level}.values(), visit) for one in below]
     await _follow_departed(session, listed, were_trashed=True)
+    return [entry for entry in linked.values() if entry.kind is Kind.FILE and entry.cap not in entered]
 
 
 # ---- Lifting ----
