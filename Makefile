@@ -48,6 +48,7 @@ lint: setup
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo
+	$(BIN)/python scripts/check-circles tenfold.client.directory tenfold.client.history
 
 build/tools/ready:
 	PYTHON=$(PYTHON) scripts/install-system-packages build

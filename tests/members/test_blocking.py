@@ -31,7 +31,7 @@ from tests.operations.test_cooperative import Member
                 "verdict",
             },
         ),
-        ("GridPath", {"file", "holder", "known_trail", "own_cap", "shared_above"}),
+        ("GridPath", {"file", "holder", "known_trail", "own_cap", "shared_above", "way_to_holder"}),
     ],
 )
 def test_every_async_method_has_a_blocking_twin(name, internal):

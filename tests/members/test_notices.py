@@ -5,7 +5,8 @@ import itertools
 import pytest
 
 from tenfold.client.directory.errors import InTrashError
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import DeletedError
 from tests.members.household import Household, at_each_step, cut_off
 

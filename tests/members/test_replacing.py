@@ -9,7 +9,8 @@ import pytest
 
 from tenfold.client.directory.moves import replacing
 from tenfold.client.directory.trash.trashed import trash_cap
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import BygoneError, OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tests.members.household import Household, at_each_step, cut_off
 from tests.operations.test_cooperative import Member

@@ -12,7 +12,8 @@ from contextlib import AsyncExitStack
 import pytest
 
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tests.members.household import Household
 
 MEMBERS = ["ann", "sam"]

@@ -14,7 +14,8 @@ from tenfold.client.directory.removal import notices, unlinking
 from tenfold.client.directory.removal.removing import Removal
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import emptying
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.read.finder import DELETED
 from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.choices import changing_choices

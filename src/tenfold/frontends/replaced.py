@@ -5,7 +5,8 @@ from typing import TypeVar
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.path import GridPath, Info
+from tenfold.client.directory.location import Info
+from tenfold.client.directory.path import GridPath
 from tenfold.errors import NotFoundError
 
 T = TypeVar("T")

@@ -26,7 +26,8 @@ from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.aliases import Aliases, is_top
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
 from tenfold.client.history.names import Names
 from tenfold.client.history.roots import aside_name

@@ -1,7 +1,8 @@
 """Directories: ordinary files that map names to caps. docs/directories.md specifies them.
 
-A call goes from `path.py` (a place on the grid) through `directory.py` (one directory, by name) to `table.py` (its
-file). `entry.py` is what a name leads to, `register.py` counts the names of a file, and `aliases.py` is where a
+A call goes from `path.py` (a place on the grid, which `location.py` looks up) through `directory.py` (one directory, by
+name) to `table.py` (its file). No modules here import each other in a circle, and `make lint` checks that.
+`entry.py` is what a name leads to, `register.py` counts the names of a file, and `aliases.py` is where a
 member's paths begin. `databases.py` keeps a database and its logs together, by the mounts' `lease.py`.
 Each package does one job for these:
 

@@ -20,10 +20,11 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError, finishing, preparing
+from tenfold.client.directory.links.by_path import link_from
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.restoring import Restoring
-from tenfold.client.directory.trees.walking import Item
+from tenfold.client.directory.trees.items import Item
 from tenfold.client.history.planning import AT_ONCE, Old, Plan, spot_of
 from tenfold.client.history.reverting import downloaded
 from tenfold.client.history.revision import Revision
@@ -165,7 +166,7 @@ class Applying:
                 cap = copy if isinstance(cap, WriteCap) else copy.read_cap() if isinstance(cap, ReadCap) else cap
             await holder.add(entry.without_caps().but(cap=cap))
         elif twin := self._other_name(old):
-            if (await old.path.link(twin.path)).mode != entry.mode:
+            if (await link_from(old.path, twin.path)).mode != entry.mode:
                 await holder.set_attributes(name, mode=entry.mode)
         else:
             new = holder.new_entry(name, entry.kind, entry.mode).but(was=entry.lineage)

@@ -10,24 +10,23 @@ Forgetting at each move would let ransomware erase history. So a cap is refused 
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.links.link_copies import is_own
+from tenfold.client.directory.location import Location
 from tenfold.client.directory.moves.leaving import shares_left
 from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.stored.btree import items_in
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.history.reverting import changed_chunks
 from tenfold.errors import NotFoundError, RefusedError, vouched
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
-
-if TYPE_CHECKING:
-    from tenfold.client.directory.path import GridPath
 
 _AT_ONCE = 8
 _NAMES_SHOWN = 5
@@ -62,7 +61,7 @@ async def check(session: Session, top: Entry, label: str, *, for_writers: bool, 
         raise FormerKeysError(label, found)
 
 
-async def check_arrival(source: "GridPath", above: Sequence[Entry], target: "GridPath", trail: Sequence[Entry]) -> None:
+async def check_arrival(source: Location, above: Sequence[Entry], target: Location, trail: Sequence[Entry]) -> None:
     """For a move or a link, with the trails to the two directories. A share gives out all that enters it."""
     grid = target.grid
     if entered := await shares_left((target, trail), (source, above)):

@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import product
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from tenfold.base.database_files import LOG_INDEX, LOGS
 from tenfold.base.times import show_time
@@ -28,6 +28,7 @@ from tenfold.client.directory import databases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.location import Location
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
@@ -35,7 +36,8 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.fingerprints import stamps_under
 from tenfold.client.directory.trash.restoring import is_gone
 from tenfold.client.directory.trash.trashed import How
-from tenfold.client.directory.trees.walking import Item, Place, Walk
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare import ancestry
 from tenfold.client.history.names import Names, existing_trail, has_ended, is_same
 from tenfold.client.history.reverting import reads_same
@@ -44,9 +46,6 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import DeletedError, NotFoundError, RefusedError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
-
-if TYPE_CHECKING:
-    from tenfold.client.directory.path import GridPath
 
 AT_ONCE = 8
 Saved = tuple[str, int, int]
@@ -89,7 +88,7 @@ class Terms(NamedTuple):
 class Old:
     """An entry of the old tree."""
 
-    path: "GridPath"
+    path: Location
     entry: Entry
     only: list[Entry] = field(default_factory=list)
     """For a directory that only leads to the path: the rest of the way. It is not restored itself."""
@@ -190,7 +189,7 @@ class Plan:
                         await self._check(old)
         await each([step for step in self.top.under() if step[1].entry.kind is Kind.FILE], self._sort_logs, AT_ONCE)
 
-    def links(self) -> tuple["GridPath", ...]:
+    def links(self) -> tuple[Location, ...]:
         return tuple(old.path for _, old in self.top.under() if self._leads_out(old))
 
     async def doubts(self) -> list[Doubt]:
@@ -524,7 +523,7 @@ class Plan:
         return {(item.entry.mark, -1, -1)}
 
 
-async def _now_at(path: "GridPath") -> Entry | None:
+async def _now_at(path: Location) -> Entry | None:
     return next(iter((await existing_trail(path))[len(path.names) :]), None)
 
 

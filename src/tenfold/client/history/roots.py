@@ -8,19 +8,17 @@ A tree whose caps could not be taken back gets nothing, since a thief could dest
 """
 
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from tenfold.client.directory.aliases import is_top
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.location import Location, Places
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.history.names import is_same, may_be_left
 from tenfold.client.history.planning import Action, Change
 from tenfold.errors import ConflictError
 from tenfold.format.caps import Cap
-
-if TYPE_CHECKING:
-    from tenfold.client.directory.path import GridPath, Places
 
 
 class Root(NamedTuple):
@@ -33,7 +31,7 @@ class Root(NamedTuple):
     aside: tuple[Entry, ...] = ()
 
     @classmethod
-    async def of(cls, path: "GridPath", then: Entry, *, is_exposed: bool) -> "Root":
+    async def of(cls, path: Location, then: Entry, *, is_exposed: bool) -> "Root":
         grid, alias = path.grid, clean_alias(str(path.root))
         now = await grid.aliases.directory.get(alias) if await grid.aliases.all() else None
         is_there = bool(now and now.cap and await may_be_left(grid, now.cap))
@@ -51,7 +49,7 @@ class Root(NamedTuple):
         if not (self.now and self.now.cap == self.cap):
             yield Change(Action.UNDELETE if self.cap else Action.CREATE, f"{self.then.name}:")
 
-    async def make(self, grid: "Places") -> Cap:
+    async def make(self, grid: Places) -> Cap:
         """If this is cut off, the alias is missing or has an empty directory, and a repeat goes on from there."""
 
         async def free_alias(rows: Rows) -> None:

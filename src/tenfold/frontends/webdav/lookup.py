@@ -10,7 +10,8 @@ from tenfold.base.waiting import abandon
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NotDirectoryError
-from tenfold.client.directory.path import GridPath, Info
+from tenfold.client.directory.location import Info
+from tenfold.client.directory.path import GridPath
 from tenfold.client.read.reader import SMALL_FILE_BYTES
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap

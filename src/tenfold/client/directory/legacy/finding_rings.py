@@ -7,7 +7,8 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.trees.nesting import Edge, edges_under
+from tenfold.client.directory.trees.items import Edge
+from tenfold.client.directory.trees.nesting import edges_under
 from tenfold.format.caps import Cap
 
 

@@ -16,7 +16,7 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import Register, has_other_names
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trees.walking import Item
+from tenfold.client.directory.trees.items import Item
 
 
 def is_other_end(found: Entry | None, moved: Entry) -> bool:

@@ -13,7 +13,8 @@ from tenfold.client.directory.legacy.finding_rings import reachable, ring_of
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.trashed import trash_cap
-from tenfold.client.directory.trees.nesting import Edge, way_down
+from tenfold.client.directory.trees.items import Edge
+from tenfold.client.directory.trees.nesting import way_down
 from tenfold.format.caps import Cap, WriteCap
 
 

@@ -25,7 +25,7 @@ from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import Label, trash_cap
-from tenfold.client.directory.trees.nesting import Edge
+from tenfold.client.directory.trees.items import Edge
 from tenfold.errors import BygoneError, NotFoundError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag

@@ -25,7 +25,8 @@ from tenfold.client.directory.links.link_copies import Ending, NoRoomError, char
 from tenfold.client.directory.register import Register, has_other_names
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.shortages.overdraft import MOST_OWED_BYTES
-from tenfold.client.directory.trees.walking import Item, Place, Walk
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag

@@ -18,7 +18,8 @@ from tenfold.client.directory.stored.asking import Presence, exists, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.fingerprints import UNKNOWN
-from tenfold.client.directory.trees.walking import Item, look
+from tenfold.client.directory.trees.items import Item
+from tenfold.client.directory.trees.walking import look
 from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, UnvouchedError
 from tenfold.format.caps import WriteCap

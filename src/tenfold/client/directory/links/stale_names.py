@@ -23,7 +23,7 @@ from tenfold.client.directory.renames.pointing import as_they_stand
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trees.nesting import Edge
+from tenfold.client.directory.trees.items import Edge
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap

@@ -5,18 +5,15 @@ or an alias that was added by its cap. The member's own aliases and mounts make 
 """
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.location import Location
 from tenfold.client.directory.trees.nesting import is_on
-
-if TYPE_CHECKING:
-    from tenfold.client.directory.path import GridPath
 
 HOME = "home"
 """The alias that joining makes for a member's own files."""
 
-End = tuple["GridPath", Sequence[Entry]]
+End = tuple[Location, Sequence[Entry]]
 """A path, and the entries from its root down to the directory in question."""
 
 
@@ -32,7 +29,7 @@ async def shares_left(source: End, target: End) -> list[Entry]:
     return shares_off(await _from_the_top(*source), [*await _from_the_top(*target), *target[1]])
 
 
-async def _from_the_top(path: "GridPath", trail: Sequence[Entry]) -> Sequence[Entry]:
+async def _from_the_top(path: Location, trail: Sequence[Entry]) -> Sequence[Entry]:
     if trail and isinstance(path.root, str) and (above := await path.grid.aliases.own_trail(path.root)):
         return [*above, *trail[1:]] if above[-1].cap == trail[0].cap else trail
     return trail

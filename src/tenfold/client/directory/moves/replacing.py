@@ -14,8 +14,9 @@ from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import HasCountsError, NotKeptError, ReplacedError, preparing
+from tenfold.client.directory.location import Info
 from tenfold.client.directory.moves.moving import ATTEMPTS
-from tenfold.client.directory.path import GridPath, Info
+from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.renames.pointers import Kept
 from tenfold.client.directory.shortages.overdraft import Sections, finding_room, may_owe
 from tenfold.client.directory.stored.rows import Rows, removal_time_us

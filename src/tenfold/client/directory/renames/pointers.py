@@ -28,7 +28,7 @@ however often it is saved. Pointers are deleted when the name is removed. `model
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.concurrency import each
@@ -60,9 +60,6 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.format.verdict import Ticket
 
-if TYPE_CHECKING:
-    from tenfold.client.directory.stored.rows import Rows
-
 GONE = NotFoundError, BygoneError
 """A file that is deleted or lost decides nothing, and its name can still be given to another."""
 _PAUSES_S = 0, 0, 0, 0.01, 0.02, 0.04, 0.08, 0.16
@@ -70,6 +67,20 @@ _PAUSES_S = 0, 0, 0, 0.01, 0.02, 0.04, 0.08, 0.16
 _CHANGED = "the file that was to be replaced has changed"
 
 InUse = Callable[[Entry], bool]
+
+
+class Rows(Protocol):
+    """What a rename needs of an edit of its directory. `stored/rows.py` provides it, and calls this module in turn."""
+
+    session: Session
+
+    async def row(self, key: str) -> Entry | None: ...
+
+    async def set(self, name: str, entry: Entry | None) -> None: ...
+
+    async def discard(self, entry: Entry, *, hold: bool = False) -> Entry | None: ...
+
+    async def trash(self, entry: Entry, *, how: How = How.REMOVED) -> None: ...
 
 
 def unused(entry: Entry) -> bool:
@@ -147,7 +158,7 @@ class _Needless(Exception):
 # ---- Before the decision ----
 
 
-async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | None:
+async def plan(rows: Rows, old: Entry, heir: Entry, terms: Terms) -> Plan | None:
     """Raises if the heir may not replace the old entry. Returns None if no cap is to change with the name."""
 
     def check(header: Header, stat: Stat) -> None:
@@ -356,7 +367,7 @@ async def _wait_for(session: Session, cap: Cap, turn: int) -> None:
 # ---- After the decision ----
 
 
-async def settle(rows: "Rows", entry: Entry) -> None:
+async def settle(rows: Rows, entry: Entry) -> None:
     """Rewrites the two rows of a rename, after calling it off if it is undecided."""
     assert entry.renaming
     session, turn = rows.session, entry.renaming.turn
@@ -375,7 +386,7 @@ async def settle(rows: "Rows", entry: Entry) -> None:
         await rows.set(pair.name, await _inherit(rows, pair.old, pair.heir, succession))
 
 
-async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None = None) -> Entry:
+async def succeed(rows: Rows, old: Entry, heir: Entry, ticket: Ticket | None = None) -> Entry:
     """Discards an entry that has lost its name. Returns the one that has the name now, for the caller to write.
 
     `ticket` is that of the move which has brought the heir from another directory.
@@ -401,14 +412,14 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
     return await _inherit(rows, old, heir, None)
 
 
-async def displace(rows: "Rows", old: Entry) -> None:
+async def displace(rows: Rows, old: Entry) -> None:
     """For an entry whose name goes to something that takes nothing over from it."""
     if _is_file(old):
         await make_if_new(rows.session, old)
         await trash(rows, old, await rows.session.trash.fingerprint(old))
 
 
-async def trash(rows: "Rows", entry: Entry, fingerprint: int, how: How = How.REMOVED) -> None:
+async def trash(rows: Rows, entry: Entry, fingerprint: int, how: How = How.REMOVED) -> None:
     """For an entry that has lost its name, and whose caps are to go on working."""
     if entry.register:
         await Register(rows.session, entry).mark_ending()
@@ -483,7 +494,7 @@ async def _pass_on_conflicts(session: Session, cap: Cap, heir: Entry) -> None:
         await session.file(heir.write_cap).edit(take)
 
 
-async def _inherit(rows: "Rows", old: Entry, heir: Entry, succession: Succession | None) -> Entry:
+async def _inherit(rows: Rows, old: Entry, heir: Entry, succession: Succession | None) -> Entry:
     """The heir with the pointers that pass to it. All else of the old entry is discarded."""
     new = renaming.inherited(old, heir, succession) if succession else heir
     spare = [cap for cap in heir.pointers if cap not in new.pointers]

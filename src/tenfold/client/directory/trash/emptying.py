@@ -19,8 +19,8 @@ from tenfold.client.directory.trash import into_history
 from tenfold.client.directory.trash.filing import ROWS_AT_ONCE
 from tenfold.client.directory.trash.trashed import Label, is_bound_for_trash
 from tenfold.client.directory.trash.unchanged import discard_judged, judge
-from tenfold.client.directory.trees.nesting import Edge
-from tenfold.client.directory.trees.walking import Item, Walk
+from tenfold.client.directory.trees.items import Edge, Item
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import NotFoundError, OutcomeUnknownError
 from tenfold.format.caps import WriteCap
 

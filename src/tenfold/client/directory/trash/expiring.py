@@ -19,7 +19,8 @@ from tenfold.client.directory.trash.emptying import discard
 from tenfold.client.directory.trash.fingerprints import has_new_work
 from tenfold.client.directory.trash.restoring import Restoring, is_gone
 from tenfold.client.directory.trash.trashed import KEPT_S, How
-from tenfold.client.directory.trees.walking import Item, Walk, listing
+from tenfold.client.directory.trees.items import Item
+from tenfold.client.directory.trees.walking import Walk, listing
 from tenfold.errors import (
     TenfoldError,
     UnavailableError,

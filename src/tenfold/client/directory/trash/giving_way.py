@@ -22,7 +22,8 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.btree import scan
 from tenfold.client.directory.trash.expiring import is_worked_in
-from tenfold.client.directory.trees.walking import Item, Walk
+from tenfold.client.directory.trees.items import Item
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.history.names import Names
 from tenfold.client.history.revision import NoSuchVersionError, Revision, UnlistedError
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError

@@ -16,7 +16,8 @@ from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.trash.expiring import expire
 from tenfold.client.directory.trash.restoring import Restoring
 from tenfold.client.directory.trash.trashed import How
-from tenfold.client.directory.trees.walking import Item, Place, Walk, items_at, listing
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk, items_at, listing
 from tenfold.errors import (
     ConflictError,
     NotFoundError,

@@ -32,7 +32,8 @@ from tenfold.client.directory.trash.fingerprints import take_fingerprint
 from tenfold.client.directory.trash.giving_way import GivingWay
 from tenfold.client.directory.trash.restoring import is_gone
 from tenfold.client.directory.trash.trashed import trash_cap
-from tenfold.client.directory.trees.walking import Item, Place, Walk, listing
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk, listing
 from tenfold.client.directory.unshare.relinking import notes_cap
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap

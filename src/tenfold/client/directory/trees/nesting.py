@@ -12,7 +12,6 @@ where it leads, so its move is first awaited or called off.
 
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, nullcontext
-from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, Role, State
@@ -23,19 +22,13 @@ from tenfold.client.directory.stored import rules
 from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trees.items import Edge
 from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.verdict import Verdict
 
 PASSING = (State.EXPECTED, State.DISCARDED)
 """The states of rows that are about to become names, or have just ceased to be."""
-
-
-class Edge(NamedTuple):
-    """A row that keeps a file or directory alive, and the directory that has it."""
-
-    holder: Cap
-    entry: Entry
 
 
 def is_on(trail: Sequence[Entry], entry: Entry) -> bool:

@@ -19,7 +19,8 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trees.walking import Item, Place, Walk
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft

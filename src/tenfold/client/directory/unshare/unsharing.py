@@ -49,8 +49,9 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.filing import file_and_drop, file_rows
 from tenfold.client.directory.trash.missing_trash import has_trash
 from tenfold.client.directory.trash.trashed import Label, as_removed_link, earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.nesting import way_down
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare import ancestry, outward_links, sealing
 from tenfold.client.directory.unshare.outward_links import Choice
 from tenfold.client.directory.unshare.relinking import Relinking

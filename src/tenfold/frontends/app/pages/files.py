@@ -9,7 +9,7 @@ from aiohttp import web
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.databases import check_logs
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.path import Info
+from tenfold.client.directory.location import Info
 from tenfold.client.local.scratch import scratch_file
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, TenfoldError

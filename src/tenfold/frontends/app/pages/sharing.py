@@ -9,7 +9,8 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
 from tenfold.client.history.erasing import still_held
 from tenfold.client.history.former_keys import FormerKeysError

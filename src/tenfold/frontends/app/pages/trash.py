@@ -7,7 +7,8 @@ from aiohttp import web
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trash.listing import Trashed
-from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.history.erasing import still_held
 from tenfold.config.units import show_size
 from tenfold.errors import ConflictError

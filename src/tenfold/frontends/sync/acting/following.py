@@ -24,7 +24,8 @@ from tenfold.client.directory.removal.notices import is_removed
 from tenfold.client.directory.trash.fingerprints import UNKNOWN, has_new_work
 from tenfold.client.directory.trash.listing import put_back
 from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
-from tenfold.client.directory.trees.walking import Item, Place, Walk, listing, unfiled_item
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk, listing, unfiled_item
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, VerifyCap, WriteCap

@@ -16,7 +16,8 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.trash.listing import put_back, remove_unless_changed
-from tenfold.client.directory.trees.walking import Place, items_at
+from tenfold.client.directory.trees.items import Place
+from tenfold.client.directory.trees.walking import items_at
 from tenfold.errors import DeletedError
 from tenfold.frontends.sync.grid.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.grid.remote import RemoteTree

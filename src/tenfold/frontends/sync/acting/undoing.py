@@ -21,7 +21,8 @@ from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, 
 from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.restoring import Restoring
-from tenfold.client.directory.trees.walking import Item, Place, Walk
+from tenfold.client.directory.trees.items import Item, Place
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError, RefusedError
 from tenfold.format.caps import WriteCap

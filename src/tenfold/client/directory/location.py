@@ -1,0 +1,272 @@
+"""A place on the grid, and looking it up. `path.py` adds all that can be changed there.
+
+History and the rules on shares take a `Location`, so they need not import what calls them.
+"""
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import IO, Protocol, Self
+
+from tenfold.base.waiting import abandon
+from tenfold.client.api.file import File
+from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.errors import (
+    IsDirectoryError,
+    NoSuchEntryError,
+    NotDirectoryError,
+    PathError,
+    ReplacedError,
+)
+from tenfold.client.directory.hints.guesses import Guesses
+from tenfold.client.directory.names import split_path
+from tenfold.client.directory.renames.origin import OpenedName
+from tenfold.client.directory.renames.pointers import lasting_cap
+from tenfold.client.directory.session import Session
+from tenfold.client.local.scratch import scratch_file
+from tenfold.errors import NotFoundError, TenfoldError, vouched
+from tenfold.format.caps import Cap, WriteCap
+
+
+class Places(Session, Protocol):
+    """A session that also knows the member's aliases and the device's folder."""
+
+    folder: Path | None
+    guesses: Guesses
+
+    @property
+    def aliases(self) -> Aliases: ...
+
+
+@dataclass(frozen=True)
+class Info:
+    """An entry together with the current version of its file."""
+
+    entry: Entry
+    size: int
+    mtime_ns: int
+    version: str
+    sequence: int = 0
+    last_change: str = ""
+    """As `Stat.last_change`."""
+
+
+@dataclass(frozen=True, repr=False)
+class Location:
+    """A cap or an alias, and the names that lead on from it. Making one sends nothing. Symlinks are never followed."""
+
+    grid: Places = field(compare=False)
+    root: Cap | str
+    names: tuple[str, ...] = ()
+    pins: tuple[tuple[tuple[str, ...], str], ...] = field(default=(), compare=False)
+    """See `pinned`: names from the root, and the mark of what must have them."""
+
+    def __truediv__(self, path: str) -> Self:
+        return replace(self, names=split_path(path, self.names))
+
+    def __str__(self) -> str:
+        """Safe to show: it never contains the cap."""
+        path = "/".join(self.names)
+        return f"{self.root}:{path}" if isinstance(self.root, str) else f"CAP/{path}".removesuffix("/")
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__} {str(self)!r}>"
+
+    @property
+    def name(self) -> str:
+        return self.names[-1] if self.names else ""
+
+    @property
+    def parent(self) -> Self:
+        return replace(self, names=self.names[:-1])
+
+    def pinned(self, mark: str) -> Self:
+        """This place, for as long as it has the entry with that `Entry.mark`. Paths made from it keep the pin.
+
+        Every lookup through it checks that, and a step works on the caps that its own lookup found. So no step
+        reaches something that has taken the name. Only `rename` does not check the last name of its target.
+        """
+        return replace(self, pins=(*self.pins, (self.names, mark))) if mark else self
+
+    @property
+    def pin(self) -> str:
+        return dict(self.pins).get(self.names, "")
+
+    # ---- Looking ----
+
+    async def entry(self) -> Entry:
+        return (await self.trail())[-1]
+
+    async def trail(self) -> list[Entry]:
+        """The entries from the root to here."""
+        trail = await self.known_trail()
+        if len(trail) <= len(self.names):
+            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
+        return trail
+
+    async def known_trail(self) -> list[Entry]:
+        """The entries from the root, as far as they exist.
+
+        The directories that the path led through last time are all asked at once. Their answers count only where
+        the path still leads through them.
+        """
+
+        async def look_up(holder: Directory, name: str) -> Entry | None:
+            if answer := asked.pop((holder.cap, name), None):
+                with suppress(NotFoundError):  # A new directory may not be made until its own name is looked up.
+                    return await answer
+            return await holder.get(name)
+
+        grid, known = self.grid, self.grid.guesses
+        start = await self._likely_root()
+        asked: dict[tuple[Cap, str], asyncio.Task[Entry | None]] = {}
+        for name in self.names:
+            if not (start and start.directory) or (start, name) in asked:
+                break
+            asked[start, name] = asyncio.ensure_future(Directory(grid, start).get(name))
+            start = await known.get(start, name) if len(asked) < len(self.names) else None
+        try:
+            root = self.root if isinstance(self.root, Cap) else await grid.aliases.get(self.root)
+            trail = [Entry.for_cap("", root)]
+            if isinstance(self.root, str):
+                known.put(grid.aliases.directory.cap, self.root, root)
+            for depth, name in enumerate(self.names):
+                holder = self.directory_of(trail[-1], depth)
+                if not (entry := await look_up(holder, name)):
+                    break
+                if entry.cap and entry.cap.directory:
+                    known.put(holder.cap, name, entry.cap)
+                trail.append(entry)
+        finally:
+            abandon(asked.values())
+        for names, mark in self.pins:
+            depth = len(names)
+            if self.names[:depth] == names and not (depth < len(trail) and trail[depth].mark == mark):
+                raise ReplacedError(names[-1] if names else str(self._first(0)))
+        return trail
+
+    async def holder(self) -> Directory:
+        """The directory that has this name in it, ready to be changed."""
+        return (await self.way_to_holder())[0]
+
+    async def way_to_holder(self) -> tuple[Directory, list[Entry]]:
+        if not self.names:
+            raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
+        trail = await self.parent.trail()
+        holder = self.parent.directory_of(trail[-1])
+        holder.cap.write_cap()
+        return holder, trail
+
+    def directory_of(self, entry: Entry, depth: int | None = None) -> Directory:
+        if not (entry.cap and entry.cap.directory):
+            raise NotDirectoryError(f"{self._first(depth)} is not a directory")
+        return Directory(self.grid, entry.cap)
+
+    async def find(self) -> Entry | None:
+        """The entry, or None if there is none."""
+        try:
+            return await self.entry()
+        except (NoSuchEntryError, NotDirectoryError):
+            return None
+
+    async def file(self) -> File:
+        """The file or directory here, or whichever file replaces it."""
+        return await self._opened(await self.trail())
+
+    async def open(self) -> File:
+        """As `file`, but this refuses a directory."""
+        trail = await self.trail()
+        self._file_of(trail[-1])
+        return await self._opened(trail)
+
+    async def expect_edit(self, offset: int | None = 0, length: int = 0) -> None:
+        """As `File.expect_edit`, for the file that was here when the device last looked. It waits for no server."""
+        if isinstance(self.root, Cap) and not self.names:
+            return  # No lookup stands before the edit.
+        cap = await self._likely_root()
+        for name in self.names:
+            cap = await self.grid.guesses.get(cap, name)
+        if isinstance(cap, WriteCap) and not cap.directory:
+            self.grid.file(cap).expect_edit(offset, length)
+
+    async def entries(self) -> list[Entry]:
+        """The directory's entries, as of one version, in order of their names."""
+        return await (await self._directory()).entries()
+
+    async def info(self, entry: Entry | None = None) -> Info:
+        """Pass the entry if a listing has already given it."""
+        entry = entry or await self.entry()
+        if entry.cap is None:
+            return Info(entry, len(entry.target.encode()), entry.mtime_ns, "")
+        try:
+            with vouched() if entry.state is State.NEW else nullcontext():
+                stat = await self.grid.file(entry.cap).stat()
+        except NotFoundError:
+            if entry.state is State.NEW:
+                return Info(entry, 0, entry.mtime_ns, "")
+            raise
+        return Info(entry, stat.size, entry.modified_ns(stat), stat.version, stat.sequence, stat.last_change)
+
+    async def walk(
+        self, on_error: Callable[[Self, TenfoldError], None] | None = None
+    ) -> AsyncGenerator[tuple[Self, Entry]]:
+        """This place and all under it, parents first. A directory with several names is entered once.
+
+        One that cannot be read ends the walk, unless `on_error` takes the error.
+        """
+        stack, entered = [(self, await self.entry())], set()
+        while stack:
+            path, entry = stack.pop()
+            yield path, entry
+            if entry.cap and entry.cap.directory and entry.cap.index not in entered:
+                entered.add(entry.cap.index)
+                try:
+                    children = await path.directory_of(entry).entries()
+                except TenfoldError as error:
+                    if not on_error:
+                        raise
+                    on_error(path, error)
+                else:
+                    stack += [(path / child.name, child) for child in reversed(children)]
+
+    @asynccontextmanager
+    async def downloaded(self) -> AsyncIterator[IO[bytes]]:
+        """One version of the file here, in a nameless local file that can be given to `put` or `create`."""
+        with scratch_file(self.grid.folder) as copy:
+            async with aclosing((await self.open()).stream()) as parts:
+                async for part in parts:
+                    copy.write(part)
+            copy.seek(0)
+            yield copy
+
+    # ---- Internals ----
+
+    def _first(self, count: int | None) -> Self:
+        return replace(self, names=self.names[:count])
+
+    def _cap_of(self, entry: Entry) -> Cap:
+        if entry.cap is None:
+            raise PathError(f"{self} is a symlink")
+        return entry.cap
+
+    def _file_of(self, entry: Entry) -> File:
+        if entry.kind is Kind.DIRECTORY:
+            raise IsDirectoryError(f"{self} is a directory")
+        return self.grid.file(self._cap_of(entry))
+
+    async def _directory(self) -> Directory:
+        return self.directory_of(await self.entry())
+
+    async def _likely_root(self) -> Cap | None:
+        if isinstance(self.root, Cap):
+            return self.root
+        return await self.grid.guesses.get(self.grid.aliases.directory.cap, self.root)
+
+    async def _opened(self, trail: list[Entry]) -> File:
+        *above, entry = trail
+        file = self.grid.file(await lasting_cap(self.grid, entry) or self._cap_of(entry))
+        return file.opened_by(OpenedName(trail, self.directory_of)) if above else file
