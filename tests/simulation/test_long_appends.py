@@ -36,18 +36,18 @@ async def test_an_append_that_takes_over_a_minute_to_send_lands_between_a_collea
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it takes four attempts, and sends 2.2 times its shares"
+    strict=True, raises=pytest.fail.Exception, reason="the first two attempts each send a part that has to move"
 )
 def test_only_the_parts_whose_chunks_a_colleague_has_reached_are_sent_again():
-    @simulated(packets=True, converges=False)
+    @simulated(packets=True, converges=False, seeds=range(3))
     async def play(world):
         file = await world.device().create(bytes(1_000_000))
         results.append(await beside_lines(world, file, 4_000_000, 1.5, b"line\n" * 4000))
 
     results = []
     play()
-    [(_, sendings)] = results
-    assert 1 < sendings < 2.3
+    sendings = max(sendings for _, sendings in results)
+    assert all(sendings > 1 for _, sendings in results) and sendings < 2.3
     if sendings >= 1.6:  # Not an assertion, so that wrong content, or more waste, is no expected failure.
         pytest.fail(f"sent {sendings:.1f} times")
 

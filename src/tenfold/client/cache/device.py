@@ -9,6 +9,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.cache.database import Database
 from tenfold.client.cache.floors import Floors
 from tenfold.client.cache.sessions import Sessions
+from tenfold.client.cache.siblings import Siblings
 from tenfold.client.cache.views import Views
 from tenfold.protocol.file.saving import Session
 
@@ -25,6 +26,7 @@ class DeviceCache:
         self.floors = Floors(self.database, folder / "floors" if folder else None)
         self.sessions = Sessions(self.database)
         self.views = Views(self.database)
+        self.siblings: Siblings | None = None
         self._files: OrderedDict[bytes, tuple[Contents, int]] = OrderedDict()
         """Each with the bytes that it is counted for, the least recently used first."""
         self._bytes = 0

@@ -52,6 +52,11 @@ class Sessions:
         if len(self._idle) > MAX_SESSIONS:
             del self._idle[next(iter(self._idle))]
 
+    def has_claim(self, index: bytes, floor: Version, wall_us: int) -> bool:
+        """Whether this process could save the file without a new one."""
+        idle = self._idle.get(index)
+        return bool(idle and idle.claim and idle.claim.is_worth_using(floor, wall_us))
+
     def expects_rival(self, index: bytes, now_s: float) -> bool:
         """Whether another device may well save before this one's next edit, if that comes within seconds."""
         return index in self._idle and self._idle[index].expects_rival(now_s, 1.0)

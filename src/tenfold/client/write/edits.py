@@ -8,6 +8,7 @@ from typing import Protocol
 
 from msgspec import Struct, field
 
+from tenfold.client.cache.siblings import PlainEdit
 from tenfold.client.local.source import Progress
 from tenfold.client.read.finder import check_exists
 from tenfold.client.read.following import check_not_replaced
@@ -90,6 +91,10 @@ class Edit(Struct, eq=False):
     """If it succeeds on a base, this is all that it does there. So another device may do it: see `posting.py`."""
     rows: RowEdit | None = None
     """The same for a directory."""
+    plain: Callable[[], Awaitable[PlainEdit]] | None = None
+    """If this is all that it does, another process of the device may do it: see `siblings.py`."""
+    is_handed: bool = False
+    """It is such a process's."""
     progress: Progress | None = None
     queued_at: float = 0.0
     fetching: asyncio.Task[None] | None = None
