@@ -13,8 +13,9 @@ def chunks_in(spans):
 
 
 class _Contents:
-    def __init__(self, changes):
+    def __init__(self, changes, saved):
         self._changes = changes
+        self._saved = {version for version in saved if version[1] in changes}
         self._known = {None: frozenset()}
 
     def of(self, version_id):
@@ -39,16 +40,26 @@ class _Contents:
         content = self.of(copy[0][1])
         return {pair for pair in content if pair[0] not in missing} if missing else content
 
+    def owed(self, holding, freed, floor):
+        """Those of the saved version `floor` that a server must not lose when it frees the version `freed`.
+
+        A writer may repeat a failed attempt as a change to that attempt. A server that has yet to hear of the repeat
+        rightly frees the attempt once a rival's version is saved, so it owes only what that one has too.
+        """
+        content = self.of(floor[1] if floor[1] in self._changes else None)
+        passed = [version for version in self._saved if freed < version <= holding.known < floor]
+        return content & self.of(max(passed)[1]) if passed else content
+
 
 def check_chunks(holdings, changes, needed):
     """`holdings` are every state of one file, in order."""
     if any(version[1] not in changes for holding in holdings for version, _ in holding.shares):
         return
-    contents = _Contents(changes)
+    contents = _Contents(changes, {holding.floor for holding in holdings})
     if any(holding.missing for holding in holdings):
         yield from _every_chunk_has_had_its_shares(holdings, contents, changes, needed)
     yield from _no_saved_chunk_is_given_up(holdings, contents, changes)
-    yield from _freeing_never_thins_a_chunk(holdings, contents, changes)
+    yield from _freeing_never_thins_a_chunk(holdings, contents)
 
 
 def _every_chunk_has_had_its_shares(holdings, contents, changes, needed):
@@ -81,7 +92,8 @@ def _no_saved_chunk_is_given_up(holdings, contents, changes):
         for copy in set(earlier.shares).difference(holding.shares):
             if copy[1] == holding.slot and (holding.missing or (holding.floor, holding.slot) not in holding.shares):
                 left = (contents.held(holding, other) for other in holding.shares if other[1] == holding.slot)
-                if lost := (contents.held(earlier, copy) & contents.of(holding.floor[1])).difference(*left):
+                owed = contents.owed(holding, copy[0], holding.floor)
+                if lost := (contents.held(earlier, copy) & owed).difference(*left):
                     where = f"{holding.server} at {holding.at_s:.4f}"
                     yield Violation("a saved chunk given up", f"{where}: chunk {min(lost)[0]} of {short(copy[0])}")
                     return
@@ -102,7 +114,7 @@ def breadth(places):
     return sum(seat(server, set()) for server in {server for server, _ in places})
 
 
-def _freeing_never_thins_a_chunk(holdings, contents, changes):
+def _freeing_never_thins_a_chunk(holdings, contents):
     """No freeing lowers the number of different servers that hold different shares of a chunk that a read may need."""
     latest, floor = {}, NO_VERSION
     for holding in holdings:
@@ -114,7 +126,7 @@ def _freeing_never_thins_a_chunk(holdings, contents, changes):
             version, share = copy
             freed = contents.held(earlier, copy)
             if version < floor:
-                freed = freed & contents.of(floor[1] if floor[1] in changes else None)
+                freed = freed & contents.owed(holding, version, floor)
             freed = freed.difference(*(contents.held(holding, kept) for kept in holding.shares if kept[1] == share))
             if not freed:
                 continue
