@@ -51,7 +51,7 @@ def newer_roster(folder):
 
 
 def newer_manifest(folder):
-    return manifest.wrap(b"unknown", manifest.FORMAT + 1)
+    return manifest.wrap(b"unknown", manifest.NEWEST_FORMAT + 1)
 
 
 PUT = "put", "expected.json"

@@ -9,7 +9,9 @@ import pytest
 from tenfold.protocol.membership.rollback import Age
 from tenfold.protocol.wire.messages import Announce
 from tenfold.store import notes
+from tests.simulation.by_hand import Hand
 from tests.simulation.disk import SimDisk
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 LAYOUTS = pytest.mark.parametrize("layout", ["one drive", "two drives", "log apart"])
@@ -247,3 +249,29 @@ async def test_notices_that_wait_for_one_sync_are_all_released_in_one_turn_of_th
     held.release()
     await asyncio.gather(saving, server.run(count_turns()))
     assert len(set(released)) <= 3
+
+
+@simulated(seeds=range(4), converges=False)
+async def test_a_notice_that_is_repeated_after_a_restart_still_waits_for_the_data_folders_note(world):
+    """The log had it before the restart, so the repeat changes nothing."""
+    file, server = await needed_holder(world, "log apart")
+    hand, notices = Hand(world, file), []
+    held = world.hold(Announce, where=lambda request: notices.append(request) or True)
+    saving = file.append(b"A")
+    await world.until(lambda: notices)
+    await asyncio.sleep(0.05)
+    backup, server.drive.hung_until = server.key_drive.snapshot(), world.scheduler.now + 0.2
+    held.release()
+    await asyncio.sleep(0.1)
+    file.device.kill()
+    await outcome(saving)
+    saved = (await server.state(file.cap.index)).floor()
+    server.kill(power=True)
+    world.calm()
+    await world.until(lambda: server.server and server.server.membership.ready)
+    assert (await hand.ask(server, notices[0])).standing.witness
+    server.kill(power=True)
+    server.key_drive.restore(backup)
+    server.disks += 1
+    age = await start_alone(world, server)
+    assert (await server.state(file.cap.index)).floor() == saved or age is Age.OLD or server.server.store.fresh

@@ -586,7 +586,7 @@ def test_a_newer_format_is_refused_and_left_alone():
     async def scenario(machine):
         await saved_files(machine)
         machine.kill()
-        newer = machine.drive.snapshot() | {"manifest-0": manifest.wrap(b"unknown", manifest.FORMAT + 1)}
+        newer = machine.drive.snapshot() | {"manifest-0": manifest.wrap(b"unknown", manifest.NEWEST_FORMAT + 1)}
         machine.drive.restore(newer)
         with pytest.raises(StoreError, match="newer release"):
             await machine.start()

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import pytest
 
+from tenfold.store import manifest
 from tenfold.store.log_place import SPARE_LOGS
 from tenfold.store.store import StoreError
 from tenfold.store.volume import LOG_NAMES
@@ -21,6 +22,12 @@ def small_logs(monkeypatch):
 
 def logs_on(drive):
     return [name for name in drive.files if name.startswith(LOG_NAMES)]
+
+
+def opens_in_0_7_0(drive):
+    """That release knows of no log but the data folder's, and refuses a folder if either manifest is above format 5."""
+    sound = filter(None, (manifest.unwrap(bytes(drive.files[name].data)) for name in manifest.MANIFEST_NAMES))
+    return all(version <= 5 for version, _ in sound)
 
 
 async def save(machine, file):
@@ -70,7 +77,10 @@ def test_a_power_cut_at_any_step_of_a_move_loses_nothing(move, drive):
             await (machine.run(machine.store.close()) if "stop" in move else machine.start(log_apart=move == "out"))
         was_cut, hardware.tripwire = not hardware.tripwire, None
         machine.cut_power()
+        if opens_in_0_7_0(machine.drive):
+            machine.key_drive.restore({})
         store = await machine.start(log_apart=changes % 2 == 0)
+        assert opens_in_0_7_0(machine.drive) == (changes % 2 == 1)
         assert await state_of(machine, file) == saved
         assert not store.fresh
         return was_cut
@@ -87,7 +97,7 @@ def test_a_stopped_servers_data_folder_is_complete():
         saved = await save(machine, file := ModelFile(0))
         assert not logs_on(machine.drive) and len(logs_on(machine.key_drive)) == 2
         await machine.run(machine.store.close())
-        assert not logs_on(machine.key_drive)
+        assert not logs_on(machine.key_drive) and opens_in_0_7_0(machine.drive)
         machine.key_drive.restore({})
         store = await machine.start()
         assert await state_of(machine, file) == saved
@@ -140,6 +150,17 @@ def test_a_restored_log_that_lacks_only_a_meta_value_counts_as_torn():
             assert await state_of(machine, file) == saved
             assert store.may_have_forgotten(meta=True) and not store.fresh
             machine.cut_power()
+
+    simulate(scenario)
+
+
+def test_the_last_release_refuses_a_folder_whose_log_is_elsewhere():
+    async def scenario(machine):
+        for number in range(2):
+            await machine.start(log_apart=True)
+            await save(machine, ModelFile(number))
+            machine.cut_power()
+            assert not opens_in_0_7_0(machine.drive)
 
     simulate(scenario)
 

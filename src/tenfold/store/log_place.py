@@ -19,6 +19,7 @@ from tenfold.store import notes
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.errors import StoreError
 from tenfold.store.log import NUMBERS
+from tenfold.store.manifest import LOG_APART_FORMAT, write_manifests
 from tenfold.store.parts import LOG_PLACE, META_TOO, RESERVE_BYTES, TORN, Parts
 from tenfold.store.volume import LOG_NAMES, KeyFolder
 
@@ -77,6 +78,7 @@ async def move(parts: Parts, *, apart: bool) -> None:
     await log.reach(log.newest)
     former_disk, former_names = volume.log_disk, volume.log_names
     if apart:
+        await write_manifests(volume, LOG_APART_FORMAT)
         await volume.write(partial(notes.make_first, volume.disk))
     else:
         await volume.write(partial(_remove_from_data_folder, parts, *LOG_NAMES))
@@ -85,6 +87,8 @@ async def move(parts: Parts, *, apart: bool) -> None:
     await log.make_files(marked=True)
     parts.apply_meta(LOG_PLACE, suffix.encode() or None)
     await checkpoint(parts)
+    if not apart:
+        await write_manifests(volume)
     for name in sorted({*former_names} & {*former_disk.names()}):
         await volume.write(partial(former_disk.remove, name))
 

@@ -8,6 +8,8 @@ from tenfold.store.errors import StoreError
 from tenfold.store.volume import Volume, unreadable
 
 FORMAT = 5
+NEWEST_FORMAT = LOG_APART_FORMAT = 6
+"""The same, while the log may lie on another disk. Release 0.7.0 would take that log for lost, so it must refuse."""
 MANIFEST_NAMES = ("manifest-0", "manifest-1")
 
 _MAGIC = b"tenfold store\n"
@@ -39,13 +41,13 @@ async def read_manifests(volume: Volume) -> list[tuple[int, bytes]]:
     if not sound and (failed := [name for name, (_, blocks) in reads.items() if blocks]):
         raise unreadable(*failed)
     for version, _ in sound:
-        if version > FORMAT:
+        if version > NEWEST_FORMAT:
             raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")
     return sound
 
 
-async def write_manifests(volume: Volume) -> None:
-    data = wrap(b"")
+async def write_manifests(volume: Volume, version: int = FORMAT) -> None:
+    data = wrap(b"", version)
     for name in MANIFEST_NAMES:
         await volume.put(name, 0, data)
         await volume.write(partial(volume.disk.truncate, name, len(data)))

@@ -282,6 +282,10 @@ class DataFolderNotes(Notes):
         super().__init__(volume.disk, log, volume)
         self._noted_frame = log.synced_frame
 
+    def begin(self, covered: int, kept: list[Notice]) -> None:
+        """This folder has no record besides its note, which may not count all that the start has found in the log."""
+        super().begin(-1, kept)
+
     def _go_on(self) -> None:
         super()._go_on()
         if not (self._is_busy or self._volume.blocking) and self._noted_frame != self._log.synced_frame:

@@ -26,7 +26,7 @@ from tenfold.store.graves import PLOT
 from tenfold.store.heads import PINNED
 from tenfold.store.legacy import format1, format4, old_catalog
 from tenfold.store.log_reading import Replayed, find_start, read_log
-from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
+from tenfold.store.manifest import FORMAT, LOG_APART_FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.packs import PACK_NAME
 from tenfold.store.parts import LOST, META_TOO, ONLY_FILES, SUSPECT, TORN, Parts, Saved
 from tenfold.store.shortfall import note_shortfall
@@ -53,8 +53,9 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
             parts = await _open(Parts(volume, capacity_bytes), new=new, is_older=is_older, thorough=False)
         except ForgottenError:  # A row that it needs has rotted.
             parts = await _open(Parts(volume, capacity_bytes), new=new, is_older=is_older, thorough=True)
-    if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
-        await write_manifests(volume)
+    current = LOG_APART_FORMAT if volume.is_log_apart else FORMAT
+    if formats != [current] * len(MANIFEST_NAMES) or old_names:
+        await write_manifests(volume, current)
     for name in old_names:
         await volume.write(partial(volume.remove, name))
     for pack in [pack for pack in parts.packs.unused if pack not in parts.packs.unsynced]:
