@@ -10,7 +10,8 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol.membership import eras, succession
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.actions import Send
 from tenfold.protocol.membership.letdowns import Letdowns
 from tenfold.protocol.membership.seating import Answers, Conditions, Seating
@@ -29,7 +30,7 @@ NEXT_DEPUTY_S = 2.0
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one."""
 PUT_OFF_S = 60.0
-"""How long a late server puts such a move off. It adds no vote, but some servers are always late."""
+"""How long a late server puts off changes that no save needs. Some servers are always late."""
 _JOIN_TRIPS = 3
 """A join takes six round trips, and `grace_s` allows for two."""
 
@@ -61,7 +62,8 @@ class Plan(NamedTuple):
     view: View
     answers: Answers
     at: float
-    is_joinable: bool
+    is_all: bool
+    """Once these changes are made, nothing is left to do."""
     reopens: bool
 
     @property
@@ -109,6 +111,8 @@ class Replacer:
         if not ahead:
             return Leisure(0.0)
         deputy_s = DEPUTY_S + NEXT_DEPUTY_S * (len(ahead) - 1) + _JOIN_TRIPS * conditions.grace_s
+        if conditions.is_late and TOTAL_SHARES - len(silent) >= WRITE_QUORUM:
+            deputy_s += PUT_OFF_S
         return Leisure(min(rest_s, REPLACER_S), (ahead[0],), deputy_s, now)
 
     def leisure_s(self, leisure: Leisure, answers: Answers) -> float:
@@ -139,6 +143,10 @@ class Replacer:
         changes = self._letdowns.plan(view, answers, planner) if joinable else []
         if not seat.could_take_over(answers):  # A bid would only unseat a holder that still counts for reads.
             changes = [change for change in changes if change.slot in vacant]
+        needed = self._needed(changes, answers) if conditions.is_late else changes
+        self._put_off_since = min(self._put_off_since, now) if needed != changes else math.inf
+        if is_put_off := needed != changes and now < self._put_off_since + PUT_OFF_S:
+            changes, rest_s = needed, min(rest_s, 2 * MOVING_S)
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
         if not (urgent or conditions.is_woken):  # A request that came during the poll gets a poll of its own.
@@ -151,17 +159,14 @@ class Replacer:
             or bool(eras.recalled(view, answers))  # The leader may be one that lacks nothing, and seldom polls.
             or succession.first_replacer(view, seat.group.prefix, seat.councillors, answers) == seat.key
         )
-        return Plan(DEPUTY_S if urgent and not leads else rest_s, leads, changes, view, answers, now, joinable, reopens)
+        is_all = joinable and not is_put_off
+        return Plan(DEPUTY_S if urgent and not leads else rest_s, leads, changes, view, answers, now, is_all, reopens)
 
     def invite(self, plan: Plan, conditions: Conditions) -> tuple[list[Send], float]:
         """Carry a plan out. Returns the messages, and the longest rest."""
         seat, changes, answers, now = self._seat, plan.changes, plan.answers, plan.at
         if changes and not plan.is_urgent and (early_s := seat.moved_at + PLANNED_S - now) > 0:
             return [], early_s
-        is_put_off = bool(changes) and not plan.is_urgent and conditions.is_late
-        self._put_off_since = min(self._put_off_since, now) if is_put_off else math.inf
-        if is_put_off and now < self._put_off_since + PUT_OFF_S:
-            return [], MOVING_S
         # A preferred server that was silent or had no room may be able to take its slot at any time.
         wanted = [key for key in seat.councillors[:TOTAL_SHARES] if key not in plan.view.servers]
         coming = [key for key, seen in answers.items() if seen.aim != NO_SLOT]
@@ -174,13 +179,27 @@ class Replacer:
             if now >= seat.rests[slot].until:
                 sends.append(Send(key, Invite(seat.group, slot, is_urgent, answers[key].room)))
         self._invited = changes
-        if plan.is_joinable and not conditions.is_woken:
+        if plan.is_all and not conditions.is_woken:
             self._handled = self._situation()
         if not seat.is_placed:
             self._poll_at = now + REPLACER_S
         could_bid = [one for one in changes if now >= seat.rests[one.slot].until and seat.could_take_over(answers)]
         self._letdowns.note_invited(could_bid, now, conditions.grace_s)
         return sends, min(plan.rest_s, self._watch_s())
+
+    def _needed(self, changes: list[succession.Change], answers: Answers) -> list[succession.Change]:
+        """Those that a late server starts. A change takes hundreds of requests, which saves would have to wait behind.
+
+        So slots are filled only if no save can succeed otherwise. A return to a stand-in in debt saves work.
+        """
+        seat = self._seat
+        holders = [answers.get(key) for key in seat.holders]
+        voters = sum(bool(seen) for seen in holders)
+        has_council = all(quorum.save_size(one) <= sum(key in answers for key in one.members) for one in seat.view.councils)
+        is_blocked = voters < TOTAL_SHARES and not (voters >= WRITE_QUORUM and has_council)
+        if not seat.could_take_over(answers):
+            return []
+        return [one for one in changes if one.urgent and (is_blocked or ((seen := holders[one.slot]) and seen.debt))]
 
     def _situation(self) -> object:
         seat, coming = self._seat, {change.slot: change.server for change in self._invited}

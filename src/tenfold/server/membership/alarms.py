@@ -46,11 +46,11 @@ class Alarms:
         self._now = seat.local.host.now
         self._replace = replace
         self._check: asyncio.Task[None] | None = None
-        self._checked_at = -math.inf
+        self._rests_until = -math.inf
 
     async def answer(self) -> None:
         """Returns once stand-ins have bid for the slots that block saves, or there turn out to be none."""
-        if not self._check and self._seat.witness and self._now() >= self._checked_at + GAP_S:
+        if not self._check and self._seat.witness and self._now() >= self._rests_until:
             self._check = self._seat.local.spawn(self._run())
         if self._check:
             await asyncio.wait([self._check], timeout=LONGEST_S)
@@ -62,7 +62,7 @@ class Alarms:
                 if blockers and self._replace(answers, blockers):
                     await self._await_bids(blockers)
         finally:
-            self._check, self._checked_at = None, self._now()
+            self._check, self._rests_until = None, self._now() + GAP_S + 2 * self._seat.local.grace_s
 
     async def _find_blockers(self) -> tuple[Answers, set[bytes]]:
         """The other councillors call the roll only once the alarm looks true, since that costs 400 requests."""
