@@ -97,6 +97,27 @@ def test_slots_go_back_one_at_a_time_from_stand_ins_that_have_caught_up():
     assert Server(0, with_stand_ins([5, 8])).round(kept={5: 5, 8: 8})[0] == [(5, 5, False)]
 
 
+def test_holders_return_to_stand_ins_in_debt_together_but_leave_seven_votes():
+    slots = 4, 5, 6, 7, 8
+    said = {
+        "kept": {slot: slot for slot in slots} | dict.fromkeys(range(10, 15), NO_SLOT),
+        "debt": {10 + place: (slot, KEYS[slot]) for place, slot in enumerate(slots)},
+        "witness": dict.fromkeys(range(10, 15), False),
+    }
+    leader = Server(0, with_stand_ins(slots))
+    assert leader.round(**said)[0] == [(4, 4, True), (5, 5, True), (6, 6, True)]
+    leader = Server(0, with_stand_ins(slots))
+    leader.away, leader.conditions = {9: 1}, {"is_late": True}
+    assert leader.round(**said, aim={8: 8})[0] == [(8, 8, True), (4, 4, True)]
+
+
+def test_a_late_leader_fills_slots_at_once_only_if_no_save_can_succeed_without_them():
+    for away, invited in ((5, 6, 7), 0), ((5, 6, 7, 8), 4), ((5, 6, *range(15, 21)), 2):
+        leader = Server(0)
+        leader.away, leader.conditions = dict.fromkeys(away, ABSENT_TICKS), {"is_late": True}
+        assert len(leader.round()[0]) == invited
+
+
 def test_an_invited_server_copies_before_it_bids_unless_the_slot_is_vacant():
     for urgent, first in (False, do.Copy), (True, do.Look):
         stand_in = Server(10)

@@ -3,6 +3,7 @@
 import asyncio
 
 from tenfold.protocol.membership.replacing import PUT_OFF_S
+from tenfold.protocol.membership.silence import Delay
 from tenfold.protocol.wire.group_messages import Invite
 from tests.simulation.test_alarms import settled
 from tests.simulation.world import simulated
@@ -28,16 +29,37 @@ async def test_no_holder_is_replaced_while_every_server_answers_eight_seconds_la
 
 
 @simulated(servers=14, group_bits=0)
-async def test_late_servers_replace_holders_that_are_gone_but_put_off_handing_the_slots_back(world):
+async def test_late_servers_replace_holders_that_block_saves_but_put_off_handing_the_slots_back(world):
     file, holders, _ = await settled(world)
     late = asyncio.ensure_future(keep_late(world, world.servers, 1, 200))
     await asyncio.sleep(10)
-    for server in holders[:2]:
+    for server in holders[:4]:
         server.kill(power=True)
     await world.until(lambda: all(one.up and one.standing(file).witness for one in world.holders(file)), 40)
     world.calm()
     await asyncio.sleep(PUT_OFF_S - 10)
-    assert not set(holders[:2]) & set(world.holders(file))
-    await world.until(lambda: set(holders[:2]) & set(world.holders(file)))
+    assert not set(holders[:4]) & set(world.holders(file))
+    await world.until(lambda: set(holders[:4]) & set(world.holders(file)))
     assert not late.done()
     late.cancel()
+
+
+@simulated(servers=14, group_bits=0)
+async def test_late_servers_wait_a_minute_before_they_fill_slots_that_no_save_needs(world):
+    file, holders, requests = await settled(world)
+    late = asyncio.ensure_future(keep_late(world, world.servers, 1, 200))
+    await asyncio.sleep(10)
+    for server in holders[:2]:
+        server.kill(power=True)
+    await asyncio.sleep(PUT_OFF_S)
+    assert Invite.__name__ not in requests
+    await world.until(lambda: all(one.up and one.standing(file).witness for one in world.holders(file)))
+    assert not late.done()
+    late.cancel()
+
+
+def test_three_servers_that_answer_late_on_purpose_cannot_make_another_wait_longer():
+    delay = Delay()
+    for number in range(9):
+        delay.note(bytes([number]), 9.0 if number < 3 else 0.01, 0.0)
+    assert delay.usual_s(1.0) == 0.01

@@ -195,7 +195,9 @@ class Replacer:
         seat = self._seat
         holders = [answers.get(key) for key in seat.holders]
         voters = sum(bool(seen) for seen in holders)
-        has_council = all(quorum.save_size(one) <= sum(key in answers for key in one.members) for one in seat.view.councils)
+        has_council = all(
+            quorum.save_size(one) <= sum(key in answers for key in one.members) for one in seat.view.councils
+        )
         is_blocked = voters < TOTAL_SHARES and not (voters >= WRITE_QUORUM and has_council)
         if not seat.could_take_over(answers):
             return []
