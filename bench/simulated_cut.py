@@ -1,7 +1,8 @@
 """The cut of `docs/scale.md` in the simulator, where a run repeats exactly: `python -m bench.simulated_cut`.
 
 30 servers have 32 groups. 11 lose power for 10 s, amid a steady load of small saves. Each request takes its server
-`--cost-ms` of processor time. The groups have few files, so this shows membership's own work, and none for each file.
+`--cost-ms` of processor time. The groups have few files, so this shows membership's own work. Stand-ins treat them as
+full ones, which take five minutes to adopt.
 """
 
 import argparse
@@ -12,6 +13,7 @@ from collections import Counter
 from tenfold.errors import TenfoldError
 from tests.simulation.machines import outcome
 from tests.simulation.taps import kind_of
+from tests.simulation.test_unpaid_debts import Payments
 from tests.simulation.world import World
 
 CUT_S, SETTLING_S, AFTER_S = 10, 10, 20
@@ -21,7 +23,8 @@ async def cut(world, cost_s, rate):
     await world.add_servers(30)
     devices = [world.device() for _ in range(12)]
     files = await asyncio.gather(*(device.create(b"first") for device in devices * 8))
-    await asyncio.sleep(30)
+    await asyncio.sleep(5)
+    Payments(world)
     for server in world.servers:
         server.latency_s = world.random.choices((0.014, 0.025, 0.05, 0.125), (36, 33, 25, 6))[0]
         server.request_cost_s = server.opening_cost_s = cost_s
