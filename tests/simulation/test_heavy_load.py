@@ -49,7 +49,6 @@ async def test_nor_when_a_third_of_the_servers_restart_at_the_peak(world):
     assert {kind for kind, _ in await offering} == {"Stat"}
 
 
-@known("polls time out in the servers' queues, and are sent again")
 @simulated(servers=13, group_bits=3, converges=False)
 async def test_servers_that_answer_only_20_requests_a_second_save_within_a_minute_of_a_change_of_holders(world):
     async def save(file):

@@ -2,8 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.membership.replacing import PUT_OFF_S
-from tenfold.protocol.membership.silence import Delay
+from tenfold.protocol.membership.silence import PUT_OFF_S, Delay
 from tenfold.protocol.wire.group_messages import Invite
 from tests.simulation.test_alarms import settled
 from tests.simulation.world import simulated

@@ -259,23 +259,28 @@ class Duty:
         seat = self._seat
         if seat.slot == NO_SLOT:
             return self._fail("another server has the slot")
-        if seat.view.bidders[seat.slot] != seat.key:
-            return self._do(do.Look(STRAGGLERS_S), partial(self._contest, began_at))
+        if (rival := seat.view.bidders[seat.slot]) != seat.key:
+            return self._do(do.Probe([rival]), partial(self._contest, began_at, has_polled=False))
         return self._join(seat.slot, self._consider)
 
-    def _contest(self, began_at: float) -> Task | Rest:
+    def _contest(self, began_at: float, *, has_polled: bool) -> Task | Rest:
+        """The rival's own word is enough to give way. To outbid it takes a poll."""
         seat = self._seat
         rival = self._answers.get(seat.view.bidders[seat.slot])
         self._contested_at = self._contested_at or began_at
         if seat.slot == NO_SLOT or (rival and rival.aim == seat.slot and began_at - self._contested_at < CONTEST_S):
             rest = self._fail("another server is taking the slot")
             return rest._replace(length_s=max(rest.length_s, _RIVAL_S))
+        if not has_polled:
+            return self._do(do.Look(STRAGGLERS_S), partial(self._contest, began_at, has_polled=True))
         return self._join(seat.slot, self._consider)
 
     # ---- 3. Whether to poll ----
 
     def _consider(self) -> Task | Rest:
         seat, known = self._seat, self._conditions
+        if seat.slot == NO_SLOT and seat.is_up_to_date and not known.is_departing:
+            return self._do(do.Probe([key]), self._hear_successor) if (key := seat.successor) else Rest(math.inf)
         has_loose_ends = seat.has_loose_ends(has_doubts=known.has_doubts, has_lost_states=known.has_lost_states)
         if not seat.witness or has_loose_ends or known.awaits_disks or known.wants_era:
             return self._poll_unless_idle(0.0)
@@ -283,6 +288,12 @@ class Duty:
         if leisure.probed:
             return self._do(do.Probe(leisure.probed), partial(self._hear_probe, leisure))
         return self._poll_unless_idle(leisure.rest_s)
+
+    def _hear_successor(self) -> Task | Rest:
+        self._seat.note_successor(self._answers)
+        if not self._answers:
+            return self._poll_unless_idle(0.0)
+        return Rest(HOLDER_S if self._seat.successor else math.inf)
 
     def _hear_probe(self, leisure: Leisure) -> Task | Rest:
         return self._poll_unless_idle(self._replacer.leisure_s(leisure, self._answers))

@@ -15,7 +15,7 @@ from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.actions import Send
 from tenfold.protocol.membership.letdowns import Letdowns
 from tenfold.protocol.membership.seating import Answers, Conditions, Seating
-from tenfold.protocol.membership.silence import Silence
+from tenfold.protocol.membership.silence import PUT_OFF_S, Silence
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.group_messages import Invite, Reopen, Seen
 
@@ -29,8 +29,6 @@ NEXT_DEPUTY_S = 2.0
 """Each waits this much longer than the one before."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one."""
-PUT_OFF_S = 60.0
-"""How long a late server puts off changes that no save needs. Some servers are always late."""
 _JOIN_TRIPS = 3
 """A join takes six round trips, and `grace_s` allows for two."""
 

@@ -112,6 +112,8 @@ class Seating:
         self.informed = False
         self.polled_in = -1
         """The generation that was current at the last poll."""
+        self.polled_under = -1
+        """The roster's serial at the last poll."""
         self.invitation: Invitation | None = None
         self.relieved: bytes | None = None
         """The holder whose slot this run has taken in a hurry, before copying its shares."""
@@ -172,9 +174,14 @@ class Seating:
         return self.debt_due_at - now if may_return and sources > READ_QUORUM else 0.0
 
     @property
+    def is_up_to_date(self) -> bool:
+        """Whether its last poll succeeded, and no roster has come since."""
+        return self.informed and not self.unpolled and self.polled_under == self.book.roster.serial
+
+    @property
     def is_bystander(self) -> bool:
         """Whether it only sits on the council, and has nothing to learn from another poll."""
-        return self.share is None and self.informed and not (self.unpolled or self.successor)
+        return self.share is None and self.is_up_to_date and not self.successor
 
     def note_successor(self, answers: Answers) -> None:
         view, slot = self.view, self.debt.slot if self.debt else self.kept
@@ -307,6 +314,7 @@ class Seating:
         if self.term and self.sealed < self.view.era:
             self._store(sealed=self.view.era)
         self.informed, self.polled_in, self.unpolled = True, self.generation, False
+        self.polled_under = self.book.roster.serial
 
     def keep(self, reach: eras.Reach, memory: Memory = Memory.FILES) -> None:
         """The disk has caught up for a slot."""

@@ -12,7 +12,9 @@ BEAT_TICKS = 3
 SUSPECT_TICKS = 5
 ABSENT_TICKS = 7
 LATE_S = 0.25
-"""A server to which answers come this much later than they can starts only work that adds a vote."""
+"""A server to which answers come this much later than they can starts only work that saves need."""
+PUT_OFF_S = 60.0
+"""It puts the rest off for no longer than this, since some servers are always late."""
 _MOST_DELAY_S = 10.0
 _SAMPLE_S = 10.0
 _RECOUNT_S = 0.25

@@ -301,6 +301,7 @@ class Mender:
     async def _survey(self, seat: Seat, is_first: bool, *, is_calm: bool) -> None:
         """A version is adopted only from three servers. So a file at which fewer differ is most likely one that they
         lack, as when they have been away. It is left until the group `is_calm`, or else all would ask about it."""
+        await self._membership.budget.unless_late(Chore.HISTORY)
         place, heard, differing = (seat.group, seat.slot), {self._peers.key}, Counter[bytes]()
         own = await Digests.of(self._store, self._holds, seat.group)
         request, needed = CompareKept(seat.group, own.bins()), 1 if is_first or is_calm else NEEDED_SHARES
