@@ -3,7 +3,7 @@
 A late server reads all that has arrived, and works on it in short slices. Between them its syncs end and its replies
 leave, so work that has begun never waits for a long batch of new work. Then:
 
-1. What ends an operation or keeps a group together has half of the turns: notices, polls, heartbeats and endorsements.
+1. What ends an operation or keeps a group together has half of the turns: notices, polls, heartbeats and joins.
    A read's fetches and a claim's write have a quarter. New operations and other servers' work have the rest.
 2. Within each of those, callers take turns, so that none can hold up the others.
 3. A claim is dropped if its write has already come. Seven others have granted it.
@@ -26,7 +26,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenfold.format.statements import file_and_number
-from tenfold.protocol.wire.group_messages import Beat, Endorse, Poll
+from tenfold.protocol.wire.compare_messages import GetDigests, GetHeads, GetStates
+from tenfold.protocol.wire.group_messages import Beat, Endorse, Invite, Poll
 from tenfold.protocol.wire.messages import Announce, Commit, Fetch, GetHashes, Message, Propose, Write
 from tenfold.server.limits.pool import Pool
 
@@ -44,7 +45,8 @@ MAX_PUT_OFF_BYTES = 64 << 20
 MAX_PUT_OFF_WRITES = 256
 """Beyond those bytes, half of them for one member, or so many writes to one file, the file is left to repair."""
 _ENTRY_BYTES = 1 << 10
-_URGENT = Announce, Poll, Beat, Endorse
+_URGENT = Announce, Poll, Beat, Endorse, Invite, GetDigests, GetHeads, GetStates
+"""A joining server needs the last three in order to vote. Repair uses them too, but starts little while it is late."""
 _CLAIMS = 1024
 
 
