@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenfold.protocol.file.danger import ROUTINE, WAITED_FOR
+from tenfold.protocol.membership.silence import PUT_OFF_S
 from tenfold.server.limits.budget import LEAST_PER_S, MOST_PER_S, REQUEST_BYTES, Budget, Chore
 from tenfold.server.limits.overload import PROMPT_S
 from tests.simulation.world import simulated
@@ -15,8 +16,8 @@ from tests.simulation.world import simulated
 LENGTH_S = 10
 
 
-def budget_of(world, wait_s, asked_at=math.inf):
-    return Budget(world.clock, SimpleNamespace(wait_s=wait_s, asked_at=asked_at), None)
+def budget_of(world, wait_s, asked_at=math.inf, *, is_late=False):
+    return Budget(world.clock, SimpleNamespace(wait_s=wait_s, asked_at=asked_at, is_late=is_late), None)
 
 
 async def rates(budget, chores, cost=10):
@@ -61,9 +62,19 @@ async def test_votes_go_before_shares_which_still_never_stop(world, wait_s):
     assert all(spent[chore] for chore in shares)
 
 
+@pytest.mark.parametrize("is_own", [True, False], ids=["itself", "its fellows"])
+@simulated(servers=0, converges=False)
+async def test_repair_all_but_stops_for_the_first_minute_in_which_a_server_is_late(world, is_own):
+    budget = budget_of(world, PROMPT_S, is_late=is_own)
+    budget.are_answers_late = lambda: not is_own
+    for _ in range(int(PUT_OFF_S / LENGTH_S)):
+        assert 0 < (await rates(budget, [Chore.RESCUE])).total() < LEAST_PER_S[Chore.RESCUE] / 10
+    assert (await rates(budget, [Chore.RESCUE])).total() >= 0.9 * LEAST_PER_S[Chore.RESCUE]
+
+
 @simulated(servers=0, converges=False)
 async def test_nothing_waits_where_no_member_asks(world):
-    budget, began_s = budget_of(world, 1, asked_at=-math.inf), world.clock()
+    budget, began_s = budget_of(world, 1, asked_at=-math.inf, is_late=True), world.clock()
     for _ in range(100):
         await budget.turn(Chore.SCRUB, 1000)
     assert world.clock() < began_s + 0.001
