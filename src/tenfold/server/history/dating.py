@@ -21,6 +21,7 @@ from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError
 
 _MARK = b"history/late"
+"""Its value is a change number of the store, from before the first of them came."""
 
 
 def _may_be_late(state: FileState, now_s: int) -> bool:
@@ -34,12 +35,14 @@ class Dating:
     def __init__(self, shares: Shares, holds: Holds, want: Callable[[bytes], bool]) -> None:
         self._shares, self._store, self._holds, self._want = shares, shares.store, holds, want
         self.late: set[bytes] = set()
-        self.unsearched_after: bytes | None = b"" if self._store.get_meta(_MARK) else None
+        self._mark = self._store.get_meta(_MARK)
+        self.unsearched_after: bytes | None = b"" if self._mark else None
         """Files above this index may have late copies without being in `late`."""
 
     def note_late(self, index: bytes) -> None:
+        self._mark = self._mark or max(0, self._store.change_number - 1).to_bytes(8)
         with suppress(DiskFullError):
-            self._store.put_meta(_MARK, b"1")
+            self._store.put_meta(_MARK, self._mark)
         if self._want(index):
             self.late.add(index)
         else:
@@ -52,7 +55,8 @@ class Dating:
 
     async def _search(self) -> None:
         async for index, _ in table.scan(self._store, Group(0, 0), (reached := self.unsearched_after) or b""):
-            if _may_be_late(await self._store.peek(index), self._holds.now_s()):
+            is_recent = self._store.last_change(index)[0] > int.from_bytes(self._mark or b"")
+            if is_recent and _may_be_late(await self._store.peek(index), self._holds.now_s()):
                 if not self._want(index):
                     return
                 self.late.add(index)
@@ -65,6 +69,7 @@ class Dating:
         if not self.late and self.unsearched_after is None:
             with suppress(DiskFullError):
                 self._store.put_meta(_MARK, None)
+                self._mark = None
 
     def is_late(self, index: bytes, state: FileState) -> bool:
         """A stand-in that takes a change starts with an empty copy of its base, which is gone again at once."""

@@ -39,7 +39,7 @@ class Digests:
         return b"".join([one.to_bytes(DIGEST_BYTES) for one in sums])
 
     def differing_bins(self, bins: bytes) -> set[int]:
-        pairs = enumerate(zip(self.bins(), bins, strict=True))
+        pairs = enumerate(zip(own, bins, strict=True)) if (own := self.bins()) != bins else ()
         return {at // DIGEST_BYTES for at, (one, other) in pairs if one != other}
 
     def files(self, bins: Collection[int]) -> dict[bytes, int]:

@@ -13,7 +13,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file import danger
 from tenfold.protocol.file.quorums import READ_QUORUM, WRITE_QUORUM
-from tenfold.protocol.file.summary import Summary, is_ahead, is_current, is_wanting
+from tenfold.protocol.file.summary import Summary, is_ahead, is_current, is_settled, is_wanting
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.compare_messages import MAX_CHANGED, Changed, Noted
@@ -164,13 +164,26 @@ class Reviews:
         if summary and not table.may_be_news(self._store, index, summary, seat.share):
             return
         job = self._jobs.jobs.get((index, seat.share))
-        if summary and job and job.agreement and not is_ahead(summary, job.agreement.summary):
+        if summary and job and self._is_known_to(job, summary):
             return
         if not summary and (job or not is_wanting(table.summary_of(self._store, index))):
             return
         rank = danger.rank(index, seat.share, max(NEEDED_SHARES, len(self._membership.present(seat.holders))), ())
         if not self._jobs.want(index, seat.share, rank, listed=True):
             self.repeat(seat.group)
+
+    def _is_known_to(self, job: Job, summary: bytes) -> bool:
+        """Nine holders tell of each save, and a job that is under way would ask them all again each time."""
+        if job.agreement:
+            return not is_ahead(summary, job.agreement.summary)
+        if not (job.running and not job.failures and is_settled(summary) and (state := self._store.at_hand(job.index))):
+            return False
+        theirs, floor = Summary.unpack(summary), state.floor()
+        return (
+            theirs.floor == floor.sequence
+            and floor.id.startswith(theirs.id_start)
+            and bool(state.copy(floor.id, job.share))
+        )
 
     def _is_due(self, seat: Seat, progress: _Progress) -> bool:
         now, present = self._now(), list(self._membership.present(seat.holders).values())
