@@ -29,7 +29,7 @@ from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.possession import proves
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, recovery
-from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.file.danger import LAST_SHARE, ROUTINE
 from tenfold.protocol.file.reading import WRITE_QUORUM, Answer
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import Summary, is_deleted
@@ -41,6 +41,7 @@ from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.compare import table
 from tenfold.server.compare.comparison import Difference
 from tenfold.server.history.service import History
+from tenfold.server.limits.budget import Chore
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.review import Reviews
@@ -52,6 +53,8 @@ RETURN_S = 3600.0
 """How long a server that the roster prefers keeps a lost slot's shares, since it will be asked to take it back."""
 _MARK = b"repair/held/"
 _SAMPLES = 2
+_FILE_COST = 8
+"""About the requests that freeing one share takes."""
 _AT_ONCE = 4
 _MARKS_AT_ONCE = 4
 """One slow successor must not keep the other groups waiting."""
@@ -254,6 +257,7 @@ class Surplus:
                 inquiry = Inquiry(self._peers, index)
                 return await self._is_covered(inquiry, view, Copy(header, mark[1], 0), inquiry.is_acknowledged)
 
+            await self._membership.budget.turn(Chore.REPAIR, _FILE_COST, ROUTINE)
             await asyncio.sleep(0)
             if holdup := await self._giver.hand_over(index, mark[1], view, is_covered):
                 holdups[index] = holdup
