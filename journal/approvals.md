@@ -47,4 +47,4 @@ rules' own bookkeeping. It finds none, and finds some with a limit of four, with
 `tests/keepers/test_approvals.py` replaces nine holders one by one in the simulator, with and without the trustees, and
 runs the commands on real processes.
 
-What remains is in the [manual](../docs/keeper.md#what-a-thief-of-the-key-can-do).
+What remains is in the [manual](../docs/threat-model.md#a-thief-of-the-keepers-key).

@@ -232,7 +232,7 @@ edits ended as unknown. A save now waits for the cleaner instead. That alone was
 | A sync failed | Stops for good, and the server exits. The kernel then counts those bytes as written, and no later sync would move them. So a start writes again whatever it has recovered from the end of the log and the catalog. |
 | The folder is in a newer format | Refuses to open it, and changes nothing. |
 
-- The last fifth of the disk is [kept](../docs/volunteers.md#quotas) for repair and for overwrites. Data that finds no room waits
+- The last fifth of the disk is [kept](../docs/keeper.md#quotas) for repair and for overwrites. Data that finds no room waits
   while the store frees what is dead. For that it also drops superseded versions early, and then the pins of repair.
 - Repairs begin only as far as they can all end, since an outdated share is freed once its successor is whole. One that does not fit
   at all stops when a tenth of the disk is left.

@@ -1,4 +1,4 @@
-"""Replacing the keeper of a running grid, with the handbook's commands, while a member goes on saving."""
+"""Replacing the keeper of a running grid, with the guide's commands, while a member goes on saving."""
 
 import asyncio
 import contextlib

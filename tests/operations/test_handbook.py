@@ -1,21 +1,20 @@
-"""The handbook's commands, run as written, in order, by one shell."""
+"""The commands in the keeper's and the volunteers' guides, run as written, in order, by one shell."""
 
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
-from tests.live_grid import new_user, own_loopback
+from tests.live_grid import LiveGrid, new_user, own_loopback, tenfold
 
-PAGES = [Path(__file__).parents[2] / "docs" / name for name in ("volunteers.md", "keeper.md")]
+DOCS = Path(__file__).parents[2] / "docs"
 
 
-def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
-    script = "\n".join(
-        re.findall(r"^```sh\n(.*?)^```", "".join(page.read_text() for page in PAGES), re.DOTALL | re.MULTILINE)
-    )
+def follow(page, tmp_path):
+    script = "\n".join(re.findall(r"^```sh\n(.*?)^```", (DOCS / page).read_text(), re.DOTALL | re.MULTILINE))
     # The one change: a loopback address of this process's own, so that the fixed ports are free.
     script = script.replace("127.0.0.1", own_loopback())
     with (tmp_path / "output").open("w") as output:
@@ -34,8 +33,22 @@ def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
             os.killpg(shell.pid, signal.SIGKILL)
     said = (tmp_path / "output").read_text()
     assert shell.returncode == 0, said
+    return said
+
+
+def test_a_volunteer_joins_and_leaves_by_the_guide(tmp_path):
+    with LiveGrid(tmp_path / "grid") as grid:
+        keeper = grid.folder / "cooperative"
+        tenfold("coop", "admit", "barn", "--address", f"{own_loopback()}:7330", "--disk", "2 TB", "--dir", keeper)
+        shutil.copy(keeper / "invitations/barn.txt", tmp_path / "invitation.txt")
+        said = follow("volunteers.md", tmp_path)
     assert "other servers reach it" in said
     assert "tenfold_ready 1.0" in said
+    assert "Every share is handed over" in said
+
+
+def test_the_keepers_guide_rehearses_a_whole_cooperative(tmp_path):
+    said = follow("keeper.md", tmp_path)
     assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad <\S+> +30 GB.*\nJun Ito <jun\S+> +15 GB *\n", said)
     assert re.search(r"Jun Ito <ito\S+> +15 GB +revoked\nSam +15 GB +revoked", said)
     assert re.search(r"80 GB.*\nAmal Haddad <\S+> +45 GB *\nJun Ito <jun\S+> +20 GB *\n.*revoked\nSam +20 GB *\n", said)

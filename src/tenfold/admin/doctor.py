@@ -317,7 +317,7 @@ def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
         if blockage.unpolled:
             advice = (
                 "Start them. For those that will not return, --gone is not enough: their keys must run once more, after"
-                " 'tenfold coop recall' if they are revoked. See 'When many servers are lost' in the handbook"
+                " 'tenfold coop recall' if they are revoked. See 'When many servers are lost' in the keeper's guide"
             )
         names = _names(needed, COUNCIL_SIZE)
         yield _problem(
