@@ -62,6 +62,7 @@ The sections below list every entry.
 - [How holds outlast repair and hand-overs](holds-through-repair.md)
 - [A read shows only what stays, as far as seven holders can decide](only-what-stays.md)
 - [Restoring after a theft](restoring-after-a-theft.md)
+- [Write caps that are given out after an erasure](caps-after-an-erasure.md)
 
 ## Small saves
 
@@ -77,12 +78,14 @@ The sections below list every entry.
 - [What the slowest saves and reads wait for](what-the-tail-waits-for.md)
 - [Giving far servers at most three slots: not built](far-servers.md)
 - [One small save, by each way in](ways-in.md)
+- [One sync for each round, and the log on flash](one-sync-a-round.md)
 
 ## Busy files
 
 - [Combining the appends of many devices](combined-appends.md)
 - [The busiest file could not drain a backlog](busiest-file.md)
 - [One busy writer, interrupted three times a second](interrupted-writer.md)
+- [New names in a busy directory are combined, as appends are](combining-names.md)
 
 ## Large transfers
 
@@ -137,6 +140,9 @@ The sections below list every entry.
 - [A roster that scales](a-roster-that-scales.md)
 - [A server never guesses whether a disk will return](no-guessing-about-disks.md)
 - [Ten councillors record a takeover, and eight sign it](too-few-change-the-holders.md)
+- [A group's decisions as one pure function](pure-duty.md)
+- [Replacing the holders that block a save](roll-calls.md)
+- [Stand-ins that adopt nothing, and holders that return at once](unpaid-debts.md)
 
 ## Repair
 
@@ -158,6 +164,7 @@ The sections below list every entry.
 - [What servers say to each other in calm](chatter.md)
 - [No work starts without credit](credit.md)
 - [Refusing overload at the device](overload-at-the-device.md)
+- [A late server does first what somebody waits for](late-servers.md)
 
 ## The cooperative
 
@@ -197,6 +204,7 @@ The sections below list every entry.
 - [A file does not end under a removed hard link](removed-hard-links-refuse.md)
 - [A deleted tree goes to the trash in one step](whole-trees-to-the-trash.md)
 - [A save that would land in a trash is refused](saves-in-the-trash.md)
+- [Everything in a trash refuses saves, and the row says when that is still to be done](notices-follow-the-name.md)
 
 ## The synced folder
 
