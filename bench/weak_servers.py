@@ -31,6 +31,8 @@ async def measure(world, options):
     for number, server in enumerate(world.servers):
         server.latency_s = ROUND_TRIPS_S[number % len(ROUND_TRIPS_S)] / 2
     await asyncio.sleep(20)
+    for server in world.servers[: options.away]:
+        server.pause()
     slow_processors.slow_down(world, weak, options.write_s)
     needs_weak = {file: sum(one in weak for one in world.holders(file)) > 3 for file in files}
     popularity = [(rank + 10) ** -0.6 for rank in range(len(files))]
@@ -76,6 +78,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"servers": 20, "weak": 6, "devices": 40, "files": 3, "seconds": 15, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--away", type=int, default=0, help="servers that hang throughout")
     parser.add_argument("--times", type=float, default=2, help="of what a weak server can do")
     parser.add_argument("--write-s", type=float, default=0.02, help="what a write costs a weak server")
     parser.add_argument("--receiving", type=float, default=0.15, help="what any request costs, as a part of that")

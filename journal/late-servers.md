@@ -36,9 +36,26 @@ Simulated, one seed. A write costs a weak server 20 ms, and any request 3 ms mor
 | Before | 80%; 17 s | 15 s |
 | The queue, with writes put off | 11%; 7.8 s | 2.6 s |
 | And operations on healthy files pass the window | 11%; 8.8 s | 0.34 s |
+| And a device holds back only when four refuse, and never asks one of the three latest first | 1%; 3.0 s | 0.34 s |
 
 At twice the capacity, merely receiving the requests and answering the reads takes 93% of a weak server's time in this model, so little is left for the files that need it.
 At one and a half times, nothing fails, and the p99 is 0.39 s on those files and 0.34 s on the others.
+
+## Where all are short of time
+
+`--weak 20 --times 0.9 --away 1 --seconds 12` loads the average server almost fully, and some beyond that. Each cell has three seeds.
+
+| | Polls for an operation | Saves' median, ms | Saves' p99, s | Reads' median, ms | Failed, of about 1,280 |
+|---|---|---|---|---|---|
+| Before | 5.6, 5.3, 5.4 | 387, 526, 451 | 0.9, 2.8, 3.1 | 202, 300, 248 | 0, 4, 8 |
+| The queue and the window | 5.4, 5.3, 5.6 | 408, 452, 433 | 2.0, 3.3, 3.2 | 302, 360, 342 | 0, 1, 3 |
+| And no poll in place of overloaded holders, and the rule of four refusals | 3.8, 3.8, 3.5 | 376, 468, 445 | 1.5, 2.7, 2.3 | 280, 414, 389 | 0, 2, 3 |
+
+An order creates no capacity. What notices gain, reads lose: their median is about 110 ms longer there.
+Polls are not refused, since that would waste a whole save for a request that costs little more to answer. They are answered first, so that none times out and is sent to the whole council again.
+
+In `test_no_save_fails_in_a_surge_of_twice_the_capacity`, saves are still refused. Twice the load fits only if each version carries two edits, so every save would have to wait about 7 s for its file's turn.
+A queue of 7 s cannot also be gone 5 s after the surge, and the quick recovery was preferred.
 
 ## What failed
 

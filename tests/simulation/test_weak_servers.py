@@ -1,10 +1,14 @@
 """A late server does first what somebody waits for, and a few weak servers cost only their files a bounded delay."""
 
 import asyncio
+import math
 from unittest import mock
+
+import pytest
 
 from tenfold.format.deed import Role
 from tenfold.net.link import PUT_OFF
+from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
 from tenfold.server.serving import queue
 from tests.repair.scripts import restored
@@ -147,3 +151,35 @@ async def test_holders_that_are_equally_late_put_no_write_off(world):
     put_off = count_put_off(world)
     await offer(world, files, 1.5 * capacity(WRITE_S), 5)
     assert not put_off
+
+
+@simulated()
+async def test_three_holders_that_refuse_do_not_make_a_device_hold_back(world):
+    file = await (device := world.device()).create(b"first")
+    for server in world.servers[:3]:
+        overload = server.server.connections.overload
+        overload.arc, overload._steer = 0.0, lambda now: None
+    refusals = world.hold(Refused)
+    await file.read()
+    assert refusals.caught
+    refusals.release()
+    await asyncio.sleep(0.1)
+    assert not device.grid.peers.window.was_refused()
+    for server in world.servers[:3]:
+        del server.server.connections.overload._steer
+
+
+@pytest.mark.parametrize("overloaded", [False, True])
+@simulated(servers=21, group_bits=0)
+async def test_a_read_waits_for_late_holders_in_place_of_a_poll_only_if_they_are_overloaded(world, overloaded):
+    file = await (device := world.device()).create(b"first")
+    for number, server in enumerate(world.holders(file)):
+        server.latency_s = 0.1 if number < 2 else 0.02
+        server.server.connections.overload._behind_until = math.inf if overloaded else 0
+    for _ in range(10):
+        await file.read()
+        await asyncio.sleep(0.3)
+    polls = []
+    world.hold(Poll, sources=[device], where=polls.append)
+    await file.read()
+    assert bool(polls) != overloaded

@@ -62,6 +62,7 @@ class Stream(asyncio.Protocol):
         self.is_relayed = False
         self._transport: asyncio.Transport | None = None
         self._begun = bytearray()
+        self._arrived_by: float | None = None
         self._corked: list[bytes] = []
 
     @property
@@ -79,12 +80,14 @@ class Stream(asyncio.Protocol):
         ask = self._transport and self._transport.get_extra_info
         return bool(ask and ask("peername") == ask("sockname"))
 
-    def unread_s(self) -> float:
-        """How long, at least, what has just been read lay in the kernel. Only for Linux."""
-        if not (made := self._transport and self._transport.get_extra_info("socket")):
-            return 0.0
-        [age_ms] = _LAST_DATA_MS.unpack(made.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
-        return max(0, int(age_ms) - _TICK_MS) / 1000
+    def arrived_by(self, now: float) -> float:
+        """When, at the latest, what has just been read reached the kernel. It asks once a read. Only for Linux."""
+        if self._arrived_by is None:
+            self._arrived_by = now
+            if made := self._transport and self._transport.get_extra_info("socket"):
+                info = made.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+                self._arrived_by -= max(0, int(_LAST_DATA_MS.unpack(info)[0]) - _TICK_MS) / 1000
+        return self._arrived_by
 
     def send(self, data: bytes) -> None:
         """All that is sent in one turn of the loop leaves in one write."""
@@ -130,6 +133,7 @@ class Stream(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         meter.stream_bytes += len(data)
         meter.stream_pieces += 1
+        self._arrived_by = None
         whole: bytes | bytearray = data
         if was_begun := bool(self._begun):
             self._begun += data
