@@ -51,8 +51,8 @@ async def check_nothing_is_left(grid, directory):
     assert not hidden
     for entry in entries:
         assert not (entry.turning or entry.replaced_at)
-        for change in rules.pending(entry):  # Only a member can order such a change again.
-            assert (await outcome_of(grid, entry, change)).name == "OPEN"
+        for intent in rules.intents(entry):  # Only a member can order such a change again.
+            assert (await outcome_of(grid, intent)).name == "OPEN"
         if entry.cap.directory:
             await check_nothing_is_left(grid, entry.cap)
 

@@ -75,7 +75,7 @@ class Judge:
 
     def removed_links(self):
         """If there was room for copies, a hard link that is still in the trash still has its content."""
-        had = {one.entry.name for one in self.before.found if one.entry.copy_key and one.lines}
+        had = {one.entry.name for one in self.before.found if one.entry.trash.copy_key and one.lines}
         for one in self.after.found:
             if one.entry.name in had and not one.lines:
                 yield "removed link lost", one

@@ -89,10 +89,11 @@ async def survey(top, caps, grid):
 
     async def note(entry, path, is_removed):
         found = await lines(entry, path[-1])
-        if found and is_removed and (entry.register or entry.former_register or not entry.counted):
+        if found and is_removed and (entry.register or entry.trash.former_register or not entry.counted):
             found = None if (await grid.file(entry.cap).own_header()).section(Tag.SUCCESSOR) else found
-        if found and entry.former_register and isinstance(entry.cap, WriteCap):  # An unsharing may have relinked it.
-            register = Register(grid, entry.but(register=entry.former_register))
+        if found and entry.trash.former_register and isinstance(entry.cap, WriteCap):
+            # An unsharing may have relinked it.
+            register = Register(grid, entry.but(register=entry.trash.former_register))
             found = found if await presence(register.file) is Presence.EXISTS else None
         if entry.link_copy:
             found = await lines_of(grid, entry.link_copy.cap) or found
@@ -121,7 +122,7 @@ async def survey(top, caps, grid):
     found, hidden, result = result.found, result.hidden, Survey(hidden=[*result.hidden])
     for row in result.hidden:
         label, name = Label.split(name := row.name.partition(HIDDEN)[0]) or (None, name)
-        if row.fingerprint:
+        if row.trash.fingerprint:
             await (visit_trash(row.cap, [], ()) if label and label.closed else note(row, (name,), True))
     result = Survey(found, hidden, result.lines)
     result.shown = {cap: await lines_of(grid, cap) for cap in caps}

@@ -68,7 +68,7 @@ class Applying:
         for parent, old in steps:
             if (
                 old.match
-                and not old.match.entry.copy_key
+                and not old.match.entry.trash.copy_key
                 and (parent in moving or old.match.place.directory != parent.cap)
             ):
                 moving.add(old)

@@ -461,7 +461,7 @@ class Plan:
         revision = old.revision
         assert revision
         try:
-            if not old.cap or (old.match and old.match.entry.copy_key):
+            if not old.cap or (old.match and old.match.entry.trash.copy_key):
                 await reads_same(revision, None)
             elif version := await version_unlike(revision, file := self._session.file(old.cap)):
                 self.versions[old.cap] = version
@@ -548,4 +548,4 @@ def _identities(entry: Entry) -> list[bytes | str]:
 def _is_alike(old: Entry, new: Entry) -> bool:
     """A directory's second real name can come back only as a link."""
     is_second = old.kind is Kind.DIRECTORY and bool(old.register)
-    return old.kind is new.kind and (is_second or old.counted == bool(new.counted or new.former_register))
+    return old.kind is new.kind and (is_second or old.counted == bool(new.counted or new.trash.former_register))

@@ -27,7 +27,7 @@ from tenfold.client.directory.shortages.overdraft import Sections
 from tenfold.client.directory.stored import rules
 from tenfold.client.directory.stored.asking import Presence, outcome_of, presence
 from tenfold.client.directory.stored.rows import HOLD_S, LONGEST_UPLOAD_HOLD_S, Arrival, Change, Rows, hold_s
-from tenfold.client.directory.stored.rules import Outcome, Pending, Step
+from tenfold.client.directory.stored.rules import Intent, Outcome, Pending, Step
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.filing import file_after, file_and_drop
 from tenfold.client.directory.trash.trashed import is_bound_for_trash
@@ -270,8 +270,8 @@ class Upkeep:
 
     async def _settled(self, row: Entry) -> Entry | None:
         """What a named row counts as. With the write cap, this also starts what is left to do."""
-        for change in rules.pending(row):
-            if (entry := await self._counted(row, change)) != row:
+        for intent in rules.intents(row):
+            if (entry := await self._counted(intent)) != row:
                 return entry and await self._settled(entry)
         if row.is_reopening and self._is_unattended(row) and not TRASH_LABEL.match(row.name):
             await asyncio.wait([self.reopen(row)], timeout=_REOPENING_S)
@@ -279,23 +279,25 @@ class Upkeep:
             self._start(row, partial(legacy.finish_soon, self, row))
         return row
 
-    async def _counted(self, row: Entry, change: Pending) -> Entry | None:
-        outcome = Outcome.OPEN
+    async def _counted(self, intent: Intent) -> Entry | None:
+        row, outcome = intent.row, Outcome.OPEN
         with suppress(TenfoldError):  # One file that is out of reach must not hide the directory.
-            outcome = await outcome_of(self.session, row, change)
-            if rules.next_step(change, outcome) is Step.MAKE_FILE:
+            outcome = await outcome_of(self.session, intent)
+            if intent.next_step(outcome) is Step.MAKE_FILE:
                 if not isinstance(row.cap, WriteCap):
                     return row if self._shows_unmade else None
                 await self._fill_unasked(row)
                 outcome = Outcome.DONE
-        if rules.next_step(change, outcome) is Step.REWRITE:
-            self._rewrite_soon(row, change, outcome)
-        elif change is Pending.UNSHARING:  # The old file may have been closed and deleted since its row was read.
+        if intent.next_step(outcome) is Step.REWRITE:
+            self._rewrite_soon(intent, outcome)
+        elif intent.change is Pending.UNSHARING:
+            # The old file may have been closed and deleted since its row was read.
             return (await self.table.get_each([row.name]))[0][0]
-        return rules.counts_as(row, change, outcome)
+        return intent.counts_as(outcome)
 
-    def _rewrite_soon(self, row: Entry, change: Pending, outcome: Outcome) -> None:
-        if change is not Pending.MAKING:
+    def _rewrite_soon(self, intent: Intent, outcome: Outcome) -> None:
+        row = intent.row
+        if intent.change is not Pending.MAKING:
             self._start(row, lambda: self.edit(lambda rows: rows.get(row.name)))
         elif outcome is Outcome.OFF:
             self._start(row, lambda: self.edit(partial(drop_unmade, row)))
@@ -440,7 +442,7 @@ class Upkeep:
 async def drop_unmade(seen: Entry, rows: Rows) -> None:
     """For a new entry whose file is deleted, as by a maker who gave up."""
     if (now := await rows.get(seen.name)) and now.cap == seen.cap:
-        await rows.rewrite(now, Pending.MAKING, Outcome.OFF)
+        await rows.rewrite(rules.making(now), Outcome.OFF)
 
 
 def _is_unfinished(entry: Entry) -> bool:

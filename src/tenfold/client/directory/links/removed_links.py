@@ -95,9 +95,9 @@ async def warn_of_lasting_caps(session: Session, walk: Walk, entries: list[Item]
     """For entries that are to be emptied. If that were refused, two trashes could each wait for the other."""
     going = [item for entry in entries for item in walk.under(entry) or [entry]]
     going += [
-        item._replace(entry=item.entry.but(register=item.entry.former_register, token=_UNCOUNTED))
+        item._replace(entry=item.entry.but(register=item.entry.trash.former_register, token=_UNCOUNTED))
         for item in going
-        if item.entry.former_register
+        if item.entry.trash.former_register
     ]
     await settle(session, going)
     for file, links in [*(await _counted_only_in_trashes(session, going)).items()][:_NAMES_SHOWN]:

@@ -44,10 +44,10 @@ async def _count_again(session: Session, item: Item) -> bool:
     def counted(now: Entry | None) -> Entry | None:
         if not (now and now.names_same(entry)):
             return now
-        return now.but(owned=now.owned or now.kind is Kind.FILE, register=number, token=token, former_register=0)
+        return now.but(owned=now.owned or now.kind is Kind.FILE, register=number, token=token).noting(former_register=0)
 
     entry = item.entry
-    number = entry.register or entry.former_register
+    number = entry.register or entry.trash.former_register
     token = int.from_bytes(tagged_hash("restored", entry.name.encode())[:8]) >> 1 or 1
     is_as_removed = entry.register and entry.token != token
     if is_as_removed and item.label:  # Nobody who has seen its row can stop counting it after this.
@@ -107,8 +107,8 @@ async def _take_copy(session: Session, item: Item, copy: Entry) -> bool:
 
     async def give(new: Entry, rows: Rows) -> None:
         old = await rows.found(copy.name, item.entry)
-        await rows.set(old.name, new.but(ctime_ns=old.ctime_ns, fingerprint=UNKNOWN))
-        await rows.discard(old.but(copy_key=b"") if new == copy else old)
+        await rows.set(old.name, new.but(ctime_ns=old.ctime_ns).noting(fingerprint=UNKNOWN))
+        await rows.discard(old.noting(copy_key=b"") if new == copy else old)
 
     async def receive(rows: Rows) -> None:
         await give(await rows.receive(arrival), rows)
@@ -138,5 +138,5 @@ async def _has_lost_its_register(session: Session, link: Entry) -> bool:
     """Then its file has ended. If it leads to one all the same, an unsharing has turned it to that file's heir."""
     if not isinstance(link.cap, WriteCap):
         return False
-    register = Register(session, link.but(register=link.register or link.former_register))
+    register = Register(session, link.but(register=link.register or link.trash.former_register))
     return not await exists(register.file)

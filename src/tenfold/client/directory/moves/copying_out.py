@@ -105,7 +105,9 @@ async def move(
         if not now.names_same(top) or (now.mode, now.mtime_ns, now.register) != (top.mode, top.mtime_ns, top.register):
             raise CalledOffError(name)
         now = tickets.next_attempt(now)
-        marked = now.but(copied_serial=now.serial, private_serial=now.private_serial + 1, fingerprint=fingerprint)
+        marked = now.but(copied_serial=now.serial, private_serial=now.private_serial + 1).noting(
+            fingerprint=fingerprint
+        )
         await change.mark(source, rows, marked, Move(ticket, Role.LEAVING))
         await origin.departing(rows, now)
 

@@ -51,7 +51,6 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored import rules
 from tenfold.client.directory.stored.asking import verdict_on
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.stored.rules import Pending
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import without_trash_notes
 from tenfold.client.directory.trees import nesting
@@ -329,7 +328,7 @@ async def _clear_the_way(trail: Trail, destination: Upkeep, directory: Entry) ->
         (row,), _ = await Table(session, holder.cap).stored_each([entry.name])
         if row and row.move:
             verdict = await verdict_on(session, row.move.ticket, call_off=True)
-            row = rules.counts_as(row, Pending.MOVING, verdict) if verdict else row
+            row = rules.moving(row).counts_as(verdict) if verdict else row
         return bool(row and entry.cap in (row.cap, row.next_cap))
 
     session = destination.session

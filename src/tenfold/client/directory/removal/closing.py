@@ -118,7 +118,7 @@ async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, f
 
     def marked(now: Entry) -> Entry:
         notes = {} if final else {"began_us": began_us, "fingerprint": fingerprint_of([stamp_of(now)])}
-        return closing(now, now_us, own_us, final=final).but(**notes)
+        return closing(now, now_us, own_us, final=final).noting(**notes)
 
     async def mark_emptied(draft: Draft) -> None:
         if draft.snapshot and draft.snapshot.header.section(Tag.EMPTIED):

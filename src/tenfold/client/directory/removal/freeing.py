@@ -24,12 +24,12 @@ async def free(holder: Holder, row: Entry) -> None:
             return await into_history.finish(holder, row)
         if legacy_marks.is_half_renamed(row):  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
-        if row.fingerprint:
+        if row.trash.fingerprint:
             await free_unless_changed(holder.session, holder.cap, row)
         else:
             await Removal(holder.session).free(row, frozenset([holder.cap]), partial(_before_deleting, holder))
     except SavedSince:
-        return await holder.edit(partial(put_back if row.fingerprint else _trash_instead, row))
+        return await holder.edit(partial(put_back if row.trash.fingerprint else _trash_instead, row))
     except TenfoldError:
         if legacy_marks.is_half_renamed(row):
             holder.session.chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
@@ -53,5 +53,5 @@ async def _trash_instead(seen: Entry, rows: Rows) -> None:
     if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
         await rows.set(row.name, None)
         entry = row.but(name=row.name.partition(HIDDEN)[0], digest=b"", sequence=0)
-        entry = entry.but(fingerprint=await take_fingerprint(rows.session, entry))
+        entry = entry.noting(fingerprint=await take_fingerprint(rows.session, entry))
         await rows.trash(entry, how=how_if_young(row) or How.REMOVED)

@@ -175,7 +175,8 @@ class Removal:
             if any(Label.split(row.name.partition(HIDDEN)[2]) for row in hidden):
                 self._trashes.add(trash_cap(cap.write_cap()))
             if not recursive:
-                if any(row.state is State.DISCARDED and row.fingerprint for row in hidden):  # It may get its name back.
+                if any(row.state is State.DISCARDED and row.trash.fingerprint for row in hidden):
+                    # It may get its name back.
                     raise NotEmptyError(f"{name} is not empty")
                 for entry in entries:
                     if not await is_closed(self._session, entry):
@@ -303,7 +304,7 @@ def given_up(row: Entry | None) -> Entry | None:
 def for_good(row: Entry) -> Entry:
     """A hidden row as it is once its file is to be freed, whatever has been saved to it."""
     never_named = row.never_named or (row.state is State.EXPECTED and row.kind is Kind.DIRECTORY and not row.register)
-    return row.but(state=State.DISCARDED, fingerprint=0, never_named=never_named)
+    return row.but(state=State.DISCARDED, never_named=never_named).noting(fingerprint=0)
 
 
 def _for_good(row: Entry | None) -> Entry | None:

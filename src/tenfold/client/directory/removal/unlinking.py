@@ -67,9 +67,9 @@ async def remove(
             await departing(rows, entry)
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
-            await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)
+            await trash(rows, entry.noting(began_us=began_us), await fingerprint(entry), how)
         elif not final and how is not How.SPENT and await _would_be_lost(rows, entry):
-            await rows.trash(entry.but(fingerprint=await fingerprint(entry)), how=How.SPENT, as_precaution=True)
+            await rows.trash(entry.noting(fingerprint=await fingerprint(entry)), how=How.SPENT, as_precaution=True)
         elif not final and entry.sole_name and entry.kind is Kind.FILE:
             nonce = holder.session.peers.host.random.randbytes(4)
             await rows.renew(young_row(nonce, entry, State.HELD if hold else State.DISCARDED, sequence or 0, how))

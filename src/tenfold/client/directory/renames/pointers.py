@@ -423,7 +423,7 @@ async def trash(rows: Rows, entry: Entry, fingerprint: int, how: How = How.REMOV
     """For an entry that has lost its name, and whose caps are to go on working."""
     if entry.register:
         await Register(rows.session, entry).mark_ending()
-    await rows.trash(entry.but(fingerprint=fingerprint), how=how)
+    await rows.trash(entry.noting(fingerprint=fingerprint), how=how)
 
 
 async def _fulfil(session: Session, old: Entry, cap: Cap, ticket: Ticket) -> bytes:

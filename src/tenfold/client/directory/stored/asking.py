@@ -9,7 +9,7 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.moves import veils
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.stored.rules import Outcome, Pending
+from tenfold.client.directory.stored.rules import Intent, Outcome, Pending
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnavailableError, UnvouchedError, vouched
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
@@ -19,9 +19,10 @@ _LOOKS = 10
 _LONGEST_PAUSE_S = 0.2
 
 
-async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
+async def outcome_of(session: Session, intent: Intent) -> Outcome:
     """Any cap of the directory will do. Raises if the deciding file is unavailable."""
-    match change:
+    row = intent.row
+    match intent.change:
         case Pending.MOVING:
             if not (outcome := (await judged(session, row))[1]):
                 raise UnvouchedError
@@ -31,7 +32,7 @@ async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
         case Pending.CLOSING:
             return Outcome.DONE if await is_closed(session, row) else Outcome.OPEN
         case Pending.MAKING:
-            return await _making(session, row)
+            return await _making(session, intent)
 
 
 async def judged(session: Session, row: Entry, *, final: bool = False) -> tuple[Entry, Outcome | None]:
@@ -69,11 +70,11 @@ async def final_verdict_on(session: Session, ticket: Ticket) -> Outcome | None:
     return await verdict_on(session, ticket, call_off=True)
 
 
-async def _making(session: Session, row: Entry) -> Outcome:
+async def _making(session: Session, intent: Intent) -> Outcome:
     """A maker who gives up sets `until_s` before deleting the file. A file that was deleted later keeps its name."""
-    if not row.cap:
+    if not intent.decider:
         return Outcome.DONE
-    file = session.file(row.cap)
+    row, file = intent.row, session.file(intent.decider)
     if row.until_s and await presence(file) is Presence.DELETED:
         return Outcome.OFF
     if not file.last_seen and (row.cap in session.chores.new_keys or await is_unmade(file)):

@@ -6,6 +6,7 @@ it. A last edit rewrites the row as what it has become. A device can die between
 
 Until the last step the row is in doubt, and whoever meets it asks the deciding file (`asking.py`). Every device gets
 the same answer, so the change takes effect at that one save. Anyone who may write the directory may do the last step.
+`intents` decodes a row's marks, each into an `Intent`: the deciding file, and what the name leads to either way.
 
 | Change | The row has | It is done once | Until then the row counts as | Afterwards as |
 |---|---|---|---|---|
@@ -33,10 +34,12 @@ that finds the row still expected, so one of the two fails. A wrong clock can co
 """
 
 import enum
+from typing import NamedTuple
 
 from tenfold.client.directory.entry import Entry, Role, State
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.trash.trashed import is_bound_for_trash
+from tenfold.format.caps import Cap
 from tenfold.format.verdict import Verdict
 
 
@@ -61,41 +64,60 @@ class Step(enum.Enum):
     FREE = enum.auto()
 
 
-def pending(row: Entry) -> list[Pending]:
-    """The changes that leave a named row in doubt, in the order in which they are asked about."""
+class Intent(NamedTuple):
+    """A change that leaves a named row in doubt. Each side is what the name leads to, or None if there is no name."""
+
+    change: Pending
+    row: Entry
+    """As it is stored."""
+    decider: Cap | None
+    """The file whose save decides it."""
+    before: Entry | None
+    after: Entry | None
+    called_off: Entry | None
+
+    def counts_as(self, outcome: Outcome) -> Entry | None:
+        return {Outcome.OPEN: self.before, Outcome.DONE: self.after, Outcome.OFF: self.called_off}[outcome]
+
+    def next_step(self, outcome: Outcome) -> Step:
+        """For a session that has only read the row, and may write it."""
+        if outcome is not Outcome.OPEN:
+            return Step.REWRITE
+        return Step.MAKE_FILE if self.change is Pending.MAKING else Step.NONE
+
+
+def intents(row: Entry) -> list[Intent]:
+    """Decodes the row's marks, in the order in which they are asked about."""
     marks = (
-        (Pending.MOVING, row.move),
-        (Pending.UNSHARING, row.next_cap),
-        (Pending.CLOSING, row.state is State.CLOSING),
-        (Pending.MAKING, row.state is State.NEW),
+        (moving, row.move),
+        (unsharing, row.next_cap),
+        (closing, row.state is State.CLOSING),
+        (making, row.state is State.NEW),
     )
-    return [change for change, mark in marks if mark]
+    return [decode(row) for decode, mark in marks if mark]
 
 
 def is_in_doubt(row: Entry) -> bool:
-    return bool(row.renaming or pending(row))
+    return bool(row.renaming or intents(row))
 
 
-def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:
-    """What the row's name leads to. None stands for no such name."""
-    match change, outcome:
-        case Pending.MOVING, _:
-            before, after = sides_of_move(row)
-            return after if outcome is Outcome.DONE else before
-        case Pending.UNSHARING, Outcome.DONE:
-            return row.superseded()
-        case (Pending.CLOSING, Outcome.DONE) | (Pending.MAKING, Outcome.OFF):
-            return None
-        case Pending.MAKING, Outcome.DONE:
-            return row.but(state=State.NAMED, until_s=0)
-    return row
-
-
-def sides_of_move(row: Entry) -> tuple[Entry | None, Entry | None]:
-    """What the name leads to before its move is done, and after."""
+def moving(row: Entry) -> Intent:
     assert row.move
-    bare = row.but(move=None, fingerprint=0) if leaves_a_copy(row) else row.but(move=None)
-    return (None, bare) if row.move.role is Role.ARRIVING else (bare, row.move.heir)
+    bare = row.but(move=None).noting(fingerprint=0) if leaves_a_copy(row) else row.but(move=None)
+    before, after = (None, bare) if row.move.role is Role.ARRIVING else (bare, row.move.heir)
+    return Intent(Pending.MOVING, row, row.move.ticket.cap, before, after, called_off=before)
+
+
+def unsharing(row: Entry) -> Intent:
+    return Intent(Pending.UNSHARING, row, row.cap, row, row.superseded(), called_off=row)
+
+
+def closing(row: Entry) -> Intent:
+    return Intent(Pending.CLOSING, row, row.cap, row, None, called_off=row)
+
+
+def making(row: Entry) -> Intent:
+    return Intent(Pending.MAKING, row, row.cap, row, row.but(state=State.NAMED, until_s=0), called_off=None)
 
 
 def leaves_a_copy(row: Entry) -> bool:
@@ -108,7 +130,8 @@ def without_verdict(row: Entry) -> list[Entry]:
 
     The other row may have been rewritten either way. So the moved file is kept as a link, which can never free it.
     """
-    before, after = sides_of_move(row)
+    intent = moving(row)
+    before, after = intent.before, intent.after
     moved = after or before
     assert moved
     link = moved.without_caps().but(owned=False, register=0)
@@ -116,13 +139,6 @@ def without_verdict(row: Entry) -> list[Entry]:
         return [moved if leaves_a_copy(row) else link]
     assert row.move
     return [before, link.but(name=conflict_name(row.name, row.move.ticket.cap.index))]
-
-
-def next_step(change: Pending, outcome: Outcome) -> Step:
-    """For a session that has only read a named row, and may write it."""
-    if outcome is not Outcome.OPEN:
-        return Step.REWRITE
-    return Step.MAKE_FILE if change is Pending.MAKING else Step.NONE
 
 
 def hidden_step(row: Entry) -> Step:

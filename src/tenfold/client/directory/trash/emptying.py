@@ -69,7 +69,7 @@ async def discard(session: Session, items: list[Item], *, judged_by: Walk | None
     for are_links in True, False:  # A file that went before its hard links would be copied for them.
         groups: dict[WriteCap, list[Item]] = {}
         for item in items:
-            if bool(item.entry.copy_key) == are_links:
+            if bool(item.entry.trash.copy_key) == are_links:
                 groups.setdefault(item.edge.holder.write_cap(), []).append(item)
         await each(groups, discard_in)
 
@@ -97,7 +97,7 @@ async def empty(session: Session, directory: WriteCap) -> None:
 
 async def _empty(session: Session, directory: WriteCap, *, is_repeat: bool) -> None:
     walk = await Walk(session).despite_moves(directory)
-    removed = [item for item in walk.items if item.label and (item.entry.copy_key or not item.place.removed_us)]
+    removed = [item for item in walk.items if item.label and (item.entry.trash.copy_key or not item.place.removed_us)]
     held = await held_back(session, walk, removed)
     await warn_of_lasting_caps(session, walk, going := [item for item in removed if item not in held])
     with finishing("only some of the trash may be emptied"):

@@ -122,7 +122,7 @@ async def _has_left_trash(session: Session, link: Entry) -> bool:
 
 def _uncounted(session: Session, entry: Entry) -> Entry:
     if entry.kind is Kind.FILE:
-        entry = entry.but(copy_key=Register(session, entry).copy_cap(entry.token).body)
+        entry = entry.noting(copy_key=Register(session, entry).copy_cap(entry.token).body)
     return as_removed_link(entry)
 
 

@@ -100,11 +100,11 @@ async def has_new_work(session: Session, entry: Entry, since_us: int, seen: Seen
     if not entry.counted or await _is_in_use_elsewhere(session, [entry]):
         return False
     stamps = await stamps_under(session, entry, seen := {} if seen is None else seen)
-    if entry.fingerprint and not legacy_marks.is_stamped(entry):
-        if fingerprint_of(stamps) != entry.fingerprint:  # A deletion by cap is no new work.
+    if entry.trash.fingerprint and not legacy_marks.is_stamped(entry):
+        if fingerprint_of(stamps) != entry.trash.fingerprint:  # A deletion by cap is no new work.
             pasts = stamps, await _undeleted(session, stamps, seen)
-            stamps = min(pasts, key=lambda past: fingerprint_of(past) ^ entry.fingerprint)
-        own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
+            stamps = min(pasts, key=lambda past: fingerprint_of(past) ^ entry.trash.fingerprint)
+        own, linked = divmod(fingerprint_of(stamps) ^ entry.trash.fingerprint, 1 << _HALF_BITS)
     else:
         later = {stamp.is_linked for stamp in stamps if stamp.saved_ns // 1000 > since_us + LATE_US}
         own, linked = False in later, True in later
@@ -127,7 +127,7 @@ async def fingerprints_inside(
     session: Session, directory: Cap, fingerprint: int, since_us: int, seen: Seen
 ) -> dict[tuple[Cap | None, str], int]:
     """One for each entry, by its cap and target. There are none if the tree has changed."""
-    top = Entry.for_cap("", directory, owned=True).but(fingerprint=fingerprint)
+    top = Entry.for_cap("", directory, owned=True).noting(fingerprint=fingerprint)
     if await has_new_work(session, top, since_us, seen) or not isinstance(entries := seen.get(directory), list):
         return {}
     return {
@@ -139,10 +139,10 @@ async def fingerprints_inside(
 async def unless_changed(row: Entry, draft: Draft) -> None:
     """For the save that deletes a file which expires or gives way. Its caps have worked until this very moment."""
     if not draft.snapshot:
-        if fingerprint_of([stamp_of(row)]) != row.fingerprint:
+        if fingerprint_of([stamp_of(row)]) != row.trash.fingerprint:
             raise UnavailableError("a removed file cannot be read, and may have been saved to")
     elif not draft.snapshot.header.section(Tag.SUCCESSOR) and (
-        fingerprint_of([_saved(stamp_of(row), draft.snapshot.stat)]) != row.fingerprint
+        fingerprint_of([_saved(stamp_of(row), draft.snapshot.stat)]) != row.trash.fingerprint
     ):
         raise SavedSince
 

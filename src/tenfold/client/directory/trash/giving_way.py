@@ -105,7 +105,7 @@ class GivingWay:
                     else:
                         freed_bytes, self._bytes[entry.cap] = freed_bytes + self._bytes[entry.cap], 0
                         earlier += waiting.pop(entry.cap, [])
-                if item.entry.copy_key and not freed_bytes:  # If its file went first, it would get a copy.
+                if item.entry.trash.copy_key and not freed_bytes:  # If its file went first, it would get a copy.
                     waiting.setdefault(item.entry.cap, []).append(item)
                 for one in earlier:
                     yield one, 0

@@ -28,12 +28,12 @@ _CALLED_OFF = 1
 async def begin(rows: Rows, entry: Entry, fingerprint: int) -> None:
     name = entry.name + _ENDING + rows.session.peers.host.random.randbytes(3).hex()
     await rows.set(entry.name, None)
-    await rows.set(name, entry.but(name=name, state=State.DISCARDED, fingerprint=fingerprint))
+    await rows.set(name, entry.but(name=name, state=State.DISCARDED).noting(fingerprint=fingerprint))
 
 
 def is_begun(row: Entry) -> bool:
     """A row that has lost its fingerprint is to be freed for good."""
-    return bool(row.fingerprint) and _ENDING in row.name
+    return bool(row.trash.fingerprint) and _ENDING in row.name
 
 
 async def finish(holder: Holder, row: Entry) -> None:

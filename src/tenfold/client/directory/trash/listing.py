@@ -63,7 +63,7 @@ async def headers_of(session: Session, item: Item) -> list[tuple[Kind, Header]]:
 
 async def contents(session: Session, directory: WriteCap) -> list[Trashed]:
     async def describe(item: Item) -> Trashed | None:
-        entry = item.entry.but(owned=True) if item.entry.former_register else item.entry
+        entry = item.entry.but(owned=True) if item.entry.trash.former_register else item.entry
         copied = await headers_of(session, item._replace(entry=entry.link_copy)) if entry.link_copy else []
         headers = copied or await headers_of(session, item._replace(entry=entry))
         if entry.counted and not headers and item.how is not How.CLOSED:

@@ -9,7 +9,7 @@ the latest date that anyone gave, be it the remover or the servers, so that no s
 import enum
 from typing import NamedTuple, Self
 
-from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.entry import HIDDEN, NO_NOTES, Entry, State
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.format.caps import WriteCap
@@ -114,11 +114,11 @@ def entry_for(row: Entry, directory: WriteCap, filed_us: int = 0) -> Entry:
 
 def as_removed_link(entry: Entry) -> Entry:
     """A hard link that its register does not count."""
-    return entry.without_caps().but(owned=False, register=0, token=0, former_register=entry.register)
+    return entry.without_caps().but(owned=False, register=0, token=0).noting(former_register=entry.register)
 
 
 def without_trash_notes(entry: Entry) -> Entry:
-    return entry.but(fingerprint=0, former_register=0, copy_key=b"", began_us=0)
+    return entry.but(trash=NO_NOTES)
 
 
 def _label_of(closed: Entry, how: How) -> Label:

@@ -50,12 +50,12 @@ async def judge(session: Session, entry: Entry) -> int | None:
     """The fingerprint with which an entry of a trash is discarded: 0 if it needs none, and None if it must stay."""
     if not (split := Label.split(entry.name)):
         return None
-    if not entry.counted or entry.copy_key:
+    if not entry.counted or entry.trash.copy_key:
         return 0
     if split[0].closed:
         return _A_TRASH
-    if entry.fingerprint > UNKNOWN and not legacy_marks.is_stamped(entry):
-        return entry.fingerprint
+    if entry.trash.fingerprint > UNKNOWN and not legacy_marks.is_stamped(entry):
+        return entry.trash.fingerprint
     return await fingerprint_if_unchanged(session, entry, max(split[0].removed_us, entry.ctime_ns // 1000))
 
 
@@ -63,11 +63,11 @@ async def discard_judged(rows: Rows, entry: Entry, fingerprint: int, judged_us: 
     """For an entry, or a row that could not be filed. A new row is no longer than the entry, so it needs no room."""
     notes = {"fingerprint": fingerprint, "judged_us": judged_us if entry.kind is Kind.DIRECTORY else 0}
     if entry.hidden:
-        await rows.set(entry.name, entry.but(state=State.DISCARDED, **notes))
+        await rows.set(entry.name, entry.but(state=State.DISCARDED).noting(**notes))
     elif fingerprint:
         row = entry.hide(rows.session.peers.host.random.randbytes(3).hex(), State.DISCARDED, 0)
         await rows.set(entry.name, None)
-        await rows.set(row.name, row.but(mode=entry.mode, given=entry.given, **notes))
+        await rows.set(row.name, row.but(mode=entry.mode, given=entry.given).noting(**notes))
     else:
         await rows.remove(entry)
 
@@ -79,18 +79,18 @@ async def free_unless_changed(session: Session, holder: Cap, row: Entry) -> None
 
 async def put_back(seen: Entry, rows: Rows) -> None:
     """Makes a survivor's row what it was. Its file has no other name and no pointer left."""
-    if not ((row := await rows.row(seen.name)) and row.state is State.DISCARDED and row.fingerprint):
+    if not ((row := await rows.row(seen.name)) and row.state is State.DISCARDED and row.trash.fingerprint):
         return
     name, _, ending = row.name.partition(HIDDEN)
-    entry = row.but(pointers=(), register=0, judged_us=0)
+    entry = row.but(pointers=(), register=0).noting(judged_us=0)
     if Label.split(ending):
         await rows.set(row.name, entry.but(state=State.HELD))
     else:
         await rows.set(row.name, None)
         while (there := await rows.get(name)) and not (there.counted and there.names_same(row)):
             name = conflict_name(name, rows.session.peers.host.random.randbytes(4))
-        fingerprint = row.fingerprint if Label.split(name) else 0
-        await rows.admit(entry.but(name=name, state=State.NAMED, fingerprint=fingerprint))
+        fingerprint = row.trash.fingerprint if Label.split(name) else 0
+        await rows.admit(entry.but(name=name, state=State.NAMED).noting(fingerprint=fingerprint))
         rows.names_changed = True
     if row.register:
         await rows.discard(Entry.for_cap(name, Register(rows.session, row).file.cap, owned=True))
@@ -112,9 +112,9 @@ class _Expiry(Removal):
             draft.stand_for_base()
 
         def voided(now: Entry | None) -> Entry | None:
-            return self._row.but(fingerprint=UNKNOWN) if now == self._row else now
+            return self._row.noting(fingerprint=UNKNOWN) if now == self._row else now
 
-        file, is_trash = self._session.file(cap), self._row.fingerprint == _A_TRASH
+        file, is_trash = self._session.file(cap), self._row.trash.fingerprint == _A_TRASH
         try:
             version = await self._empty(cap, above | {cap}, is_trash=is_trash)
             async with unless_never_made(self._session, cap):
@@ -135,7 +135,9 @@ class _Expiry(Removal):
             for old, fingerprint in judged.items():
                 now = await (rows.row(old.name) if old.hidden else rows.get(old.name))
                 if now and now.names_same(old) and now.state is not State.DISCARDED:
-                    await discard_judged(rows, for_good(now) if now.hidden else now, fingerprint, self._row.judged_us)
+                    await discard_judged(
+                        rows, for_good(now) if now.hidden else now, fingerprint, self._row.trash.judged_us
+                    )
 
         async def check(draft: Draft) -> None:
             await self._check_row(draft)
@@ -144,7 +146,7 @@ class _Expiry(Removal):
 
         async def free(row: Entry) -> None:
             try:
-                if row.fingerprint:
+                if row.trash.fingerprint:
                     await _Expiry(self._session, cap, row, self._seen).run(above)
                 else:
                     await Removal(self._session).free(row, above)
@@ -166,7 +168,8 @@ class _Expiry(Removal):
             elif entries or hidden:
                 await self._drop_freed(cap)
                 raise SavedSince
-        if freed and is_trash and self._row.fingerprint != _A_TRASH:  # It is deleted later, if it has no such rows.
+        if freed and is_trash and self._row.trash.fingerprint != _A_TRASH:
+            # It is deleted later, if it has no such rows.
             await self._drop_freed(cap)
         return version
 
@@ -186,7 +189,7 @@ class _Expiry(Removal):
         async def judge_removed(row: Entry) -> int | None:
             entry = entry_for(row, cap) if row.hidden else row
             split = Label.split(entry.name)
-            is_later = split and split[1] != EARLIER and split[0].removed_us > self._row.judged_us
+            is_later = split and split[1] != EARLIER and split[0].removed_us > self._row.trash.judged_us
             return None if is_later else await judge(self._session, entry)
 
         removed = [*filter(is_bound_for_trash, hidden), *entries * is_trash]
@@ -195,14 +198,14 @@ class _Expiry(Removal):
         if entries and not is_trash:
             label = Label.split(self._row.name.partition(HIDDEN)[2]) or Label.split(self._row.name)
             since_us = label[0].removed_us if label else 0  # A row further down has a newer fingerprint.
-            found = await fingerprints_inside(self._session, cap, self._row.fingerprint, since_us, self._seen)
+            found = await fingerprints_inside(self._session, cap, self._row.trash.fingerprint, since_us, self._seen)
             judged |= {entry: found.get((entry.cap, entry.target)) for entry in entries}
         return {row: fingerprint for row, fingerprint in judged.items() if fingerprint is not None}
 
     async def _check_row(self, _: Draft) -> None:
         with suppress(DeletedError):
             if (
-                self._row.fingerprint != UNKNOWN
+                self._row.trash.fingerprint != UNKNOWN
                 and [self._row] == (await self._holder.stored_each([self._row.name]))[0]
             ):
                 return

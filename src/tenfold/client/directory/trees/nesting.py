@@ -80,7 +80,7 @@ async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGene
             return row.but(move=None)
         if is_arriving and verdict is Verdict.OPEN:
             return row
-        return rules.counts_as(row, rules.Pending.MOVING, verdict)
+        return rules.moving(row).counts_as(verdict)
 
     async def edges_of(cap: Cap) -> list[Edge] | None:
         try:

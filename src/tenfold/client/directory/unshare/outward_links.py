@@ -70,7 +70,9 @@ async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], cho
 async def _make_read_only(session: Session, link: Item) -> None:
     async def weaken(rows: Rows) -> None:
         now = await rows.found(link.entry.name, link.entry)
-        await rows.set(now.name, now.without_caps().but(cap=now.write_cap.read_cap(), given=False, former_register=0))
+        await rows.set(
+            now.name, now.without_caps().but(cap=now.write_cap.read_cap(), given=False).noting(former_register=0)
+        )
 
     await Directory(session, link.holder).edit(weaken)
 

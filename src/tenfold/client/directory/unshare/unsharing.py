@@ -511,7 +511,7 @@ async def _count_removed_links(session: Session, top: WriteCap, walk: Walk) -> b
     """Those in the tree's trashes must get fresh keys too, and so must their copies. Returns whether there were any."""
 
     def without_copy(now: Entry | None) -> Entry | None:
-        return now.but(copy_key=b"") if now and now.counted else now
+        return now.noting(copy_key=b"") if now and now.counted else now
 
     inside, has_found = outward_links.indexes_inside(top, walk), False
     for item in walk.items:

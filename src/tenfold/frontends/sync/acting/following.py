@@ -74,7 +74,7 @@ async def _may_be_renamed_over(grid: Grid, node: Remote) -> bool:
 def _may_have_been_conditional(item: Item) -> bool:
     """`rm -r` removes a tree whatever it has, and colleagues may go on working in that."""
     is_tree = item.entry.kind is Kind.DIRECTORY
-    is_checked = item.label and item.entry.counted and item.entry.fingerprint > UNKNOWN
+    is_checked = item.label and item.entry.counted and item.entry.trash.fingerprint > UNKNOWN
     return bool(is_checked) and (item.how is How.EMPTIED or not is_tree)
 
 
