@@ -46,6 +46,7 @@ The key folder was the witness of a log that had gone back. With the log in it, 
 | The data folder's note names frames | My first version compared change numbers. A checkpoint records a number that is ahead of what it holds, which would have hidden the loss of the frames in between |
 
 **The cost.** A crash together with the loss of the system's disk now loses up to a minute of that server's shares, and it catches up as after a lost disk. A volunteer who lost that disk had to join again with a new data folder anyway.
+A failed sync there now stops the server, as one in the data folder does.
 
 `server join` times sixteen syncs, and asks Linux for the drives under both folders. Timing cannot tell an SD card from an SSD, so a card, anything removable and anything that Linux does not describe are passed over.
 A data disk counts as flash only if it says so and is quick, since a hard disk whose cache ignores syncs is quick too. That was tested on made-up device trees and on loop devices, and on no real card.
@@ -54,6 +55,34 @@ A data disk counts as flash only if it says so and is quick, since a hard disk w
 
 A log that grows makes a save wait for a second sync and a journal commit. Growing it ahead in the background would hold the same arm for as long, so it is made at full size instead, if the data has a disk of its own.
 The store had always kept that room free for it. A store of over 4 GB never shortened its log, so this matters mostly to new servers, and to benchmarks.
+
+## What each change gains
+
+`python -m bench.field.pool --servers 15 --mix aged --seconds 30 --seeds 41 42 43`, with one server hung and half of the key folders on flash. The four builds ran side by side, each on eight cores of a quiet 32-core machine.
+No operation failed and no answer was wrong. Seven of the twelve runs delivered over 1% of their packets late. The floor was 97 to 99 / 132 to 134 ms. Cells are median / p99.
+
+| Build, each adding to the last | A save, ms | Floors | Over 350 ms | The same for each seed | Hard disks busy at the peak |
+|---|---|---|---|---|---|
+| Before | 251 / 492 | 2.52 / 3.67 | 12.4% | 9.0, 13.4, 14.4 | 67 to 69% |
+| Notes beside the log | 246 / 477 | 2.49 / 3.56 | 11.1% | 7.5, 9.6, 15.5 | 65 to 67% |
+| A log at full size | 241 / 465 | 2.44 / 3.50 | 10.0% | 7.6, 7.9, 14.0 | 66 to 67% |
+| The log on flash | 230 / 456 | 2.37 / 3.45 | 7.9% | 3.6, 6.8, 12.6 | 58 to 61% |
+
+Only the last step is clearly beyond the noise at the p99 and in the share, though the median fell at every step on every seed.
+I had expected more of the notes. But on servers with flash the second sync took only 1 ms, and on the others the seek to the key folder stays.
+
+## Processor time
+
+Ten servers of each build took the same saves at the same time, on a loaded machine with a virtual disk. These are a server's µs for a save, in each run.
+
+| Build | At 33 saves a second | Saturated |
+|---|---|---|
+| 0.7.0 | 2,622; 2,490; 2,342 | 1,309; 1,333 |
+| With notes, and all else that 0.8.0 had by then | 2,672; 2,523; 2,596 | 1,548; 1,474 |
+| A notice needs no task, and a carried claim's signature is checked only when a rival's arrives. Timed together | 2,529; 2,433; 2,541 | 1,386; 1,401 |
+
+**The aim of 0.7 times 0.7.0's is missed:** a server takes 0.96 to 1.08 of it. In a profile before the last row, the store had a quarter of the time: 9% to apply the two changes, 11% in writes and syncs, and 4% to make frames.
+Signatures had 10%, and history's checks 6%. So a store that cost nothing would not reach the aim. The trial that saved 15% did so by leaving the notice out of the log, which the model rules out.
 
 ## Claims without a sync: still not adopted
 

@@ -2,6 +2,7 @@
 
 import shutil
 
+from tenfold.admin import doctor
 from tests.live_grid import wait_for
 
 
@@ -48,3 +49,16 @@ def test_a_server_that_has_lost_its_log_catches_up(make_grid):
     grid.start(0)
     wait_for(lambda: len(grid.holders(cap)) == 10)
     assert "catching up" in grid.log(0)
+
+
+async def test_the_doctor_suggests_flash_until_the_log_is_there(shared_grid, tmp_path, monkeypatch):
+    async def suggestions():
+        findings = doctor.examine_server(folder)
+        return [finding async for finding in findings if "log = here" in finding.text]
+
+    monkeypatch.setattr(doctor, "suits_log", lambda keys, data: True)
+    folder = shutil.copytree(shared_grid.settings_folder(0), tmp_path / "copy")
+    assert len(await suggestions()) == 1
+    with (folder / "server.conf").open("a") as settings:
+        settings.write("log = here\n")
+    assert not await suggestions()

@@ -235,9 +235,8 @@ async def test_notices_that_wait_for_one_sync_are_all_released_in_one_turn_of_th
             turns += 1
             await asyncio.sleep(0 if released and turns - released[-1] < 50 else 0.001)
 
-    async def secure(*arguments):
-        await guard.secure(*arguments)
-        released.append(turns)
+    def when_secure(index, reply):
+        guard.when_secure(index, lambda error: (released.append(turns), reply(error)))
 
     device, server, turns, released = world.device(), world.servers[3], 0, []
     files = [await device.create(b"_") for _ in range(30)]
@@ -245,7 +244,8 @@ async def test_notices_that_wait_for_one_sync_are_all_released_in_one_turn_of_th
     held = world.hold(Announce)
     saving = asyncio.gather(*(file.append(b"A") for file in files))
     await asyncio.sleep(0.1)
-    guard, server.server.writes._secure, server.key_drive.sync_s = server.server.membership.guard, secure, 0.05
+    guard, server.key_drive.sync_s = server.server.membership.guard, 0.05
+    server.server.connections.when_secure = when_secure
     held.release()
     await asyncio.gather(saving, server.run(count_turns()))
     assert len(set(released)) <= 3

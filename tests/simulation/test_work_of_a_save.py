@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from unittest import mock
 
 from tenfold.client.cache.database import Database
 from tenfold.client.cache.sessions import Sessions
@@ -11,6 +12,7 @@ from tenfold.protocol.file import keeping
 from tenfold.protocol.file.saving import Session, StandingClaim
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.messages import Announce, Look, Write
+from tenfold.server.serving.connection import Connection
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
 
@@ -48,10 +50,14 @@ async def test_a_save_makes_no_task_on_its_holder_and_leaves_nothing_counted(wor
         return reply
 
     holder.server.handle(Write, noting)
+    ended = world.patches.enter_context(
+        mock.patch.object(Connection, "_ended", autospec=True, side_effect=Connection._ended)
+    )
     for step in range(3):
         await file.write(step, b"x")
     await asyncio.sleep(0.5)
     assert waited == [None] * 3
+    assert not [call for call in ended.call_args_list if call.args[0].is_member]
     assert not connections.request_bytes._held.get(file.device.identity.signer.key)
 
 

@@ -28,9 +28,11 @@ from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.disks import DataDisk
+from tenfold.config.flash import suits_log
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, load_server
+from tenfold.config.settings import SETTINGS_FILE
 from tenfold.config.text import cannot_listen
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError, UnavailableError
@@ -110,6 +112,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
         yield _ok(f"the settings of {server.entry.name} are readable")
         yield _privacy(path)
         yield _data_folder(server)
+        if not server.settings.is_log_apart and suits_log(path, server.settings.data):
+            yield _note(f"its own folder is on flash; for quicker saves, set 'log = here' in {path / SETTINGS_FILE}")
         if _is_full(path):
             yield _problem(f"the disk of its own folder {path} is full; free some room, or it cannot keep its notes")
         if not server.has_key_under(server.roster):
