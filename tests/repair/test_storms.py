@@ -11,6 +11,7 @@ from tenfold.protocol.file.danger import FEW_FILES, REBOOT_S
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptOfFiles, KeptOfFiles
 from tenfold.protocol.wire.messages import Look
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import offers, restored
 from tests.simulation.taps import kind_of
@@ -199,3 +200,17 @@ async def test_the_running_sums_of_digests_follow_every_change(world):
     await later(world, 9)
     await server.run(check(server.server.store.archive))
     assert any(server.server.store.archive.digest_sums(0, 1 << 16))
+
+
+@simulated(group_bits=0)
+async def test_a_holder_asks_for_earlier_versions_once_while_it_waits_for_the_current_one(world):
+    file = await world.device().create(world.random.randbytes(9000))
+    (server := world.holders(file)[0]).kill()
+    for _ in range(2):
+        await file.replace(world.random.randbytes(9000))
+    no_records, requests = world.hold(Supply), Requests(world)
+    server.start()
+    await asyncio.sleep(18)
+    assert 0 < requests["GetKept"] <= 18
+    no_records.release()
+    await all_restored(world, [file])

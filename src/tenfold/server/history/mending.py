@@ -42,6 +42,7 @@ from tenfold.protocol.wire.history_messages import (
 )
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.compare.feed import tally_of
 from tenfold.server.history.batching import Batches
 from tenfold.server.history.custody import Custodian
 from tenfold.server.history.dating import Dating
@@ -61,6 +62,8 @@ from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 COMPARE_S = 5.0, 3600.0
 """A group's comparisons are twice as far apart each time, within these bounds."""
+_LARGE_GAP_S = 20.0
+"""The least for a group of many files, once its backlog is known. In a storm, every group keeps changing."""
 _CALM_S = 60.0
 """A group is calm once they are this far apart."""
 MAX_WANTED = 1 << 15
@@ -102,6 +105,8 @@ class _Want:
     verified_at: float = -math.inf
     """Whoever asks again must not make it start over."""
     result: Result | None = None
+    change: int = 0
+    """The number of the file's last change here, as of its last try."""
     futile: int = 0
     """How many tries in a row have had that result, and brought nothing."""
     shortfall: Shortfall = field(default_factory=Shortfall)
@@ -288,7 +293,8 @@ class Mender:
         self._surveyed &= {(seat.group, seat.slot) for seat in seats}
         for seat in (seat for seat in seats if not self.current.is_put_off(seat)):
             last_at, gap_s = self._compared[seat.group]
-            is_due = now >= last_at + gap_s
+            is_large = tally_of(self._store, seat.group).files > FEW_FILES and (seat.group, seat.slot) in self._surveyed
+            is_due = now >= last_at + max(gap_s, _LARGE_GAP_S * is_large)
             if is_first := (seat.group, seat.slot) not in self._surveyed and self._can_catch_up(seat):
                 has_room = len(self._wanted) < MAX_WANTED // 2
                 is_due |= has_room and (gap_s < COMPARE_S[0] or now >= last_at + SETTLE_S)
@@ -460,6 +466,8 @@ class Mender:
                 if verify:
                     want.shortfall.until, want.verified_at = 0, self._now()
                     await self._verify(index)
+                if self._is_still_early(index, want):
+                    return Result.EARLY
                 batches = self._batches if self._is_batching else None
                 result = await self._rebuilder.rebuild(index, want.shortfall, list(want.givers), batches)
             except UnreadError:
@@ -471,6 +479,12 @@ class Mender:
                 result = Result.DONE
             if not want.verify:
                 return Result.FAILED if result is Result.EARLY and not self.current.is_coming(index) else result
+
+    def _is_still_early(self, index: bytes, want: _Want) -> bool:
+        """Whether asking again would only show that the current version has to come first."""
+        before, want.change = want.change, self._store.last_change(index)[0]
+        is_awaiting = self.current.is_coming(index) and self.current.is_fetching(index)
+        return want.result is Result.EARLY and want.change == before and is_awaiting and index not in self._dating.late
 
     def _follow_up(self, index: bytes, want: _Want, result: Result) -> None:
         now, seat = self._now(), self._membership.seat(index)

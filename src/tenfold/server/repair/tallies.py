@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file import danger
+from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
@@ -49,10 +50,10 @@ class Tallies:
         self._tallies.setdefault(sender, {}).update((one.group, one) for one in tallies if one.group in shared)
 
     def files_in(self, seat: Seat) -> int:
-        """A holder that is new to its group may have yet to hear of most files."""
+        """A holder that is new to its group may have yet to hear of most files, and so may most of its fellows."""
         told = [tally.files for key in seat.holders if (tally := self._tallies.get(key, {}).get(seat.group))]
         own = tally_of(self._store, seat.group).files
-        return own if seat.witness or not told else max(own, median_low(told))
+        return own if seat.witness or not told else max(own, sorted(told)[-LIARS - 1 :][0])
 
     def has_next_to_nothing(self, seat: Seat, key: bytes) -> bool:
         """Whether a fellow holder says that it has few of a large group's shares."""
