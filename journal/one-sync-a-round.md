@@ -42,7 +42,7 @@ The key folder was the witness of a log that had gone back. With the log in it, 
 | Each such log has a random name | A server that is started on an empty folder would otherwise overwrite the log that its real folder needs on returning |
 | The name starts with the server's key | After a power cut, two servers of one machine may get each other's disks. Each would have taken the other's folder for damaged before seeing whose it was |
 | The key folder keeps its own note | I had dropped it. But a stopped copy of the data folder has a log of its own, and would pass for current |
-| The manifests say format 6 while the log is away | [Release 0.7.0 took such a folder for damaged](bugs/two-holes-with-the-log-apart.md) |
+| The manifests say format 6 while the log is away | [Release 0.7.0 took such a folder for damaged](bugs/holes-with-the-log-apart.md) |
 | The data folder's note names frames | My first version compared change numbers. A checkpoint records a number that is ahead of what it holds, which would have hidden the loss of the frames in between |
 
 **The cost.** A crash together with the loss of the system's disk now loses up to a minute of that server's shares, and it catches up as after a lost disk. A volunteer who lost that disk had to join again with a new data folder anyway.

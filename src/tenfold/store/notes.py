@@ -14,6 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES, round_up
@@ -217,6 +218,10 @@ class KeyFolderNotes(Notes):
 
     def __init__(self, disk: Disk, log: Log, volume: Volume) -> None:
         super().__init__(disk, log, volume)
+        if not volume.is_log_apart and (left := read_note(volume.disk)):
+            # The log has moved back, and may lack a notice that only the data folder's last note has.
+            own = self.found or Note()
+            self.found = replace(own, carried=[*own.carried, *left.carried])
         self.on_synced: Callable[[float], None] = lambda took_s: None
         self._is_beside_log = disk.device() == volume.log_disk.device()
         self._is_riding = False

@@ -1,6 +1,6 @@
-# With the log on another disk, going back to 0.7.0 lost saves, and a repeated notice had no witness
+# With the log on another disk, going back to 0.7.0 lost saves, and two notices could be forgotten
 
-**Found by** an independent review of [the log on flash](../one-sync-a-round.md), before any release had it. Both faults lie outside `model/two_disks.py`.
+**Found by** an independent review of [the log on flash](../one-sync-a-round.md), before any release had it. All three faults lie outside `model/two_disks.py`.
 
 ## Going back after a crash
 
@@ -29,3 +29,13 @@ The model has no such shortcut, and 400 random runs of kills and restores never 
 **Fix.** The data folder's note covers nothing until it has been synced in this run.
 
 **Test.** `test_a_notice_that_is_repeated_after_a_restart_still_waits_for_the_data_folders_note` in `tests/simulation/test_two_disks.py`.
+
+## A start that moves the log back
+
+**How it showed.** In the simulator, the key folder went back to an instant between a version and its notice, and the next start had `log = data`. The server lacked the notice and called itself current.
+
+**Cause.** Only the data folder's note had the notice, and that note was read only if the log was still apart once the store was open.
+
+**Fix.** Every start takes in what that note carries.
+
+**Test.** `tests/simulation/test_log_moves_back.py`.
