@@ -137,8 +137,7 @@ async def test_it_is_fenced_soon_after_a_long_split_has_healed(world, cut_off):
     assert len(await read_afresh(world, file.cap) or b"") == 9
 
 
-@simulated()
-async def test_what_seven_fences_have_shown_is_kept_although_the_other_three_take_a_rivals_write(world):
+async def fenced_out_but_for_three(world):
     """The rival has left the version out although four knew it in time, as if one of those had lied to it."""
     file, hand, draft, starved = await unfinished(world, 4)
     base, unfenced = (await hand.look(hand.holders[9])).head, hand.holders[7:]
@@ -153,6 +152,12 @@ async def test_what_seven_fences_have_shown_is_kept_although_the_other_three_tak
     rival = hand.sign(base, b"rival", sequence, saved=base.version)
     for server in hand.holders:
         await hand.send(rival, server)
+    return file, hand
+
+
+@simulated()
+async def test_what_seven_fences_have_shown_is_kept_although_the_other_three_take_a_rivals_write(world):
+    file, hand = await fenced_out_but_for_three(world)
     await asyncio.sleep(60)
     assert await read_afresh(world, file.cap) == b"shown"
 

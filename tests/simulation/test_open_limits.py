@@ -14,7 +14,7 @@ from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
-from tests.simulation.test_fences import empty, fenced_out_but_for_two
+from tests.simulation.test_fences import empty, fenced_out_but_for_three, fenced_out_but_for_two
 from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_refused_edits import taken_by_two_and_refused_by_five
 from tests.simulation.test_staying import unfinished
@@ -56,6 +56,24 @@ async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file
     starved.release()
     await asyncio.sleep(30)
     assert await read_afresh(world, file.cap) is not None
+
+
+@known("six fences cannot rule out the write that the other three holders have")
+@simulated(converges=False)
+async def test_a_write_that_is_fenced_out_but_for_three_blocks_no_save_while_one_holder_is_away(world):
+    file, hand = await fenced_out_but_for_three(world)
+    hand.holders[0].kill()
+    await asyncio.sleep(30)
+    await assert_saves(world, file.cap)
+
+
+@known("the next holder of a slot inherits its fence, but cannot say that the slot never took the rival's write")
+@simulated(converges=False)
+async def test_what_seven_fences_have_shown_is_kept_although_one_of_them_loses_its_disk(world):
+    file, hand = await fenced_out_but_for_three(world)
+    await empty(world, hand.holders[0])
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) == b"shown"
 
 
 @pytest.mark.parametrize("later", ["child", "grandchild", "rival"])
