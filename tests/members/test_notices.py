@@ -107,3 +107,9 @@ async def test_a_save_to_a_hard_linked_file_during_its_move_out_of_a_share_is_un
             assert await takes_saves(home, cap)
         files = await home.files()
         assert (files["t/stays"], files["d/f"]) == ("late", "first" if had_moved else "late")
+
+
+async def test_a_restore_of_what_has_its_name_opens_nothing_that_is_removed_meanwhile():
+    async for home, error, _ in at_each_step(TREE, "restore t", lambda it: it.run("rm-r t")):
+        assert error or await home.files()
+        await check_notices_follow_names(home)

@@ -8,6 +8,7 @@ import pytest
 
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.errors import InTrashError
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import listing
@@ -426,7 +427,10 @@ async def test_a_conditional_removal_never_takes_a_save_whose_writer_still_saw_t
         async def save(file=file, other=other, seed=seed):
             for _ in range(seed // 3):
                 await asyncio.sleep(0)
-            await file.edit(lambda draft: draft.write(1, b"+"))
+            try:
+                await file.edit(lambda draft: draft.write(1, b"+"))
+            except InTrashError:
+                return False
             return bool(await other.get("x"))
 
         removing = listing.remove_unless_changed(one, entries["a/x"], version)

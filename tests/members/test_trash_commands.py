@@ -92,6 +92,7 @@ async def test_edits_that_wait_for_room_keep_their_order(shared_grid):
         assert await root.trash() == []
 
 
+@pytest.mark.usefixtures("no_notices")
 def test_a_file_in_the_trash_does_not_give_way_to_its_own_save(shared_grid):
     member = Member(shared_grid, "growing", quota="1 MB")
     with tenfold.connect_blocking(member.home) as grid:

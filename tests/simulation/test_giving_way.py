@@ -160,8 +160,9 @@ async def test_what_some_holders_have_taken_of_a_new_file_does_not_count_against
 
 
 @pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="a count does not say which files are in it")
-@simulated(servers=16, group_bits=5, converges=False)
+@simulated(servers=16, group_bits=5, converges=False, seeds=range(6))
 async def test_nor_if_the_others_have_just_counted_for_another_save(world):
+    """On some schedules a seventh holder takes the file too, and nothing is refused."""
     await save_that_six_take_first(world, is_counted_meanwhile=True)
 
 

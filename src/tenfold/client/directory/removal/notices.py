@@ -40,7 +40,7 @@ from tenfold.client.write import removed
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.removed import ENDING, TRASHED
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.features import PROTOCOL_6
@@ -242,10 +242,14 @@ async def _post(session: Session, top: Entry) -> list[Entry]:
 # ---- Lifting ----
 
 
-async def lift(session: Session, top: Entry) -> bool:
-    """Lets the entry, and all that lives under it, take saves again. Returns whether anything refused them."""
+async def lift(session: Session, holder: Cap | None, top: Entry) -> bool:
+    """For an entry that has its name. Returns whether anything under it refused saves, and no longer does."""
     with preparing():
-        return await _lift(session, top, TRASHED)
+        were_marked = await _lift(session, top, TRASHED)
+        if were_marked and isinstance(holder, WriteCap) and await _is_trashed(Table(session, holder), top):
+            await _follow(session, holder, top, is_trashed=True)
+            return False
+    return were_marked
 
 
 async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
