@@ -277,7 +277,7 @@ async def test_an_audit_never_takes_the_disk_from_a_waiting_sync(world):
             await asyncio.sleep(0.01)
             arm.give_back(loop)
 
-    busy.server.store._volume.disk.read_cached = lambda *_: None
+    busy.drive.cached = 0
     traffic, syncing = Traffic(world, audits=True), [busy.run(sync_without_a_pause()) for _ in range(2)]
     auditing = asyncio.create_task(audit(world, 10))
     await asyncio.sleep(9)
