@@ -108,7 +108,10 @@ def test_holders_return_to_stand_ins_in_debt_together_but_leave_seven_votes():
     assert leader.round(**said)[0] == [(4, 4, True), (5, 5, True), (6, 6, True)]
     leader = Server(0, with_stand_ins(slots))
     leader.away, leader.conditions = {9: 1}, {"is_late": True}
-    assert leader.round(**said, aim={8: 8})[0] == [(8, 8, True), (4, 4, True)]
+    assert leader.round(**said, aim={8: 8})[0] == [(4, 4, True), (8, 8, True)]
+    leader = Server(0, with_stand_ins(slots).with_bid(8, Term(Tenure(2, KEYS[8]), 1)))
+    leader.away = {8: 0}
+    assert leader.round(**said)[0] == [(4, 4, True), (5, 5, True)]
 
 
 def test_a_late_leader_fills_slots_at_once_only_if_no_save_can_succeed_without_them():

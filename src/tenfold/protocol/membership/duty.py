@@ -39,7 +39,7 @@ _RIVAL_S = 2.0
 _DEPARTING_S = 2.0
 _ONLOOKER_S = 1.0
 _ONLOOKER_BURST = 2
-"""A witness that only follows what others do polls this many times at once, and then once in `_ONLOOKER_S`."""
+"""A witness that is late, or only follows others, polls this many times at once, and then once in `_ONLOOKER_S`."""
 
 Stage = Callable[[], Task | Rest]
 
@@ -152,7 +152,7 @@ class Duty:
         if not self._has_polled:  # It waits for nobody, whatever became of its last poll.
             seat.awaited, seat.unpolled = (), False
         is_watching = is_watching or self._replacer.is_watching
-        self._is_onlooker = self._has_polled and not is_watching
+        self._is_onlooker = self._has_polled and (conditions.is_late or not is_watching)
         if is_watching or conditions.has_doubts or conditions.has_lost_states or conditions.awaits_disks:
             return Rest(min(rest_s, self._backoff_s(REPLACER_S)))
         self._stuck = None

@@ -145,7 +145,7 @@ class Replacer:
         self._put_off_since = min(self._put_off_since, now) if needed != changes else math.inf
         if is_put_off := needed != changes and now < self._put_off_since + PUT_OFF_S:
             changes, rest_s = needed, min(rest_s, 2 * MOVING_S)
-        urgent = any(change.urgent for change in changes)
+        urgent = bool(vacant) and any(change.urgent for change in changes)  # A return is left to the leader.
         self._vacant_since = (self._vacant_since or now) if urgent else None
         if not (urgent or conditions.is_woken):  # A request that came during the poll gets a poll of its own.
             seat.hurried_until = 0.0
