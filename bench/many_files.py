@@ -64,7 +64,7 @@ async def edit(store: Store, numbers: list[int]) -> None:
 async def compare(store: Store, files: int) -> None:
     bits = (files // 1024).bit_length()
     for prefix in range(1 << bits):
-        await store.digests.of(Range(bits, prefix))
+        await store.digests().of(Range(bits, prefix))
 
 
 async def cpu_s(work: Awaitable[None]) -> float:

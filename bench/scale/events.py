@@ -19,6 +19,7 @@ from bench.scale.plan import Plan
 from tenfold.format.caps import WriteCap
 from tenfold.format.statements import Claim
 from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership import adoption
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT
@@ -59,7 +60,7 @@ async def compare(own: Store, stores: list[Store], group: Group, index: bytes = 
     async def take(differences: list[Difference]) -> None:
         found.extend(differences)
 
-    comparison = Comparison(own, fellows := Fellows(stores), take, only_theirs=True)
+    comparison = Comparison(own, fellows := Fellows(stores), take, only_theirs=True, may_ignore_shares=True)
     await (comparison.run_for(index) if index else comparison.run(group, asyncio.Semaphore(4), 4))
     return f"{fellows.requests} requests, {len(found)} differences"
 
@@ -76,6 +77,13 @@ async def claim_files(stores: list[Store], group: Group) -> bytes:
             await store.load(cap.index)
             store.save(cap.index, FileState(claim=Claim.sign(cap.signer, 1, bytes(8))))
     return cap.index
+
+
+async def adopt(stand_in: Store, holder: Store, group: Group) -> None:
+    async for index, _ in table.scan(holder, group):
+        state = adoption.adopt(await stand_in.load(index), index, [await holder.peek(index)], all_verified=True)
+        stand_in.save(index, state)
+    await stand_in.sync()
 
 
 async def main(template: Path) -> None:
@@ -98,6 +106,9 @@ async def main(template: Path) -> None:
         index = await claim_files([holder, stand_in], group)
         await timed(f"With {MISSED} files missed", compare(returner, [holder] * 9, group))
         await timed("The same, with three stand-ins", compare(returner, [holder] * 6 + [stand_in] * 3, group))
+        await adopt(stand_in, holder, group)
+        await compare(returner, [stand_in], group)
+        await timed("With three that have adopted all", compare(returner, [holder] * 6 + [stand_in] * 3, group))
         await timed("Comparing one file", compare(returner, [holder] * 6, group, index))
         await timed("The ledger, after losing the slot", recount(holder, roster, group))
 

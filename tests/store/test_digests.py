@@ -69,13 +69,13 @@ def test_digests_and_searches_follow_changes_checkpoints_and_burials(seed, monke
         rng, files = random.Random(seed), [ModelFile(number) for number in range(80)]
         store.put_meta(b"joined", b"yes")
         for _ in range(60):
-            asking = asyncio.gather(*(store.digests.of(where) for where in rng.choices(RANGES, k=2)))
+            asking = asyncio.gather(*(store.digests().of(where) for where in rng.choices(RANGES, k=2)))
             for file in rng.sample(files, rng.choice([1, 3, 15])):
                 await change(store, file, rng)
             await asking
             await asyncio.sleep(rng.choice([0, 0, 1, 30]))
             where = rng.choice(RANGES)
-            assert await store.digests.of(where) == await digests_anew(store, where)
+            assert await store.digests().of(where) == await digests_anew(store, where)
             await check_searches(store)
         assert len(store.heads(b"", END, 999)) < len(await store.list_all(b"", END, 999))
 
@@ -91,12 +91,12 @@ def test_only_the_cells_that_have_changed_are_hashed_again(monkeypatch):
         for file in files:
             await file.edit(store, 0)
         store.lost.add(files[1].index)
-        await store.digests.of(Range(0, 0))
+        await store.digests().of(Range(0, 0))
         monkeypatch.setattr(digests, "digest", lambda packed: hashed.append(packed) or plain(packed))
         await files[0].edit(store, 0)
         store.regain(files[1].index)
-        await store.digests.of(Range(0, 0))
-        await store.digests.of(Range(0, 0))
+        await store.digests().of(Range(0, 0))
+        await store.digests().of(Range(0, 0))
         assert len(hashed) == 2 and LOST not in b"".join(hashed)
 
     async def scenario(machine):

@@ -56,7 +56,6 @@ class Digests:
         self._ranges: dict[tuple[int, int], _Cells] = {}
         self._widths: set[int] = set()
         """The bits of the ranges that have been kept."""
-        heads.on_summary = self.note
 
     def note(self, index: bytes) -> None:
         """What is listed for a file has changed."""
@@ -69,7 +68,7 @@ class Digests:
         """How many files a range has, and its cells' digests unless it has too many. None is older than the call."""
         key, too_many = (where.bits, where.prefix), (MAX_RANGE_FILES + 1, list[bytes]())
         self._heads.summarize()
-        if not (cells := self._ranges.get(key)) and self._heads.has_more_than(MAX_RANGE_FILES, *where.edges()):
+        if not (cells := self._ranges.get(key)) and self._heads.table.count(*where.edges()) > MAX_RANGE_FILES:
             return too_many
         cells = cells or _Cells()
         for batch in _batches(sorted(cells.stale)):

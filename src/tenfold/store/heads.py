@@ -11,7 +11,7 @@ import zlib
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import accumulate, chain
+from itertools import chain
 from typing import NamedTuple
 
 from tenfold.format.chunks import HASH_BYTES
@@ -217,9 +217,6 @@ class Heads:
     def charges(self, lo: bytes, hi: bytes) -> Iterator[tuple[bytes, int, bytes, int]]:
         """Each head's index, shares, payer and charge."""
         return chain.from_iterable(map(_CHARGE.iter_unpack, self.table.runs(lo, hi)))
-
-    def has_more_than(self, count: int, lo: bytes, hi: bytes) -> bool:
-        return any(size > count * HEAD_BYTES for size in accumulate(map(len, self.table.runs(lo, hi))))
 
     def spans(self) -> Iterator[Iterator[tuple[int, int]]]:
         """The offsets and lengths of all rows' spots, in batches."""

@@ -100,6 +100,10 @@ class PackedTable:
             if run := self._pages[number][start if number == first else 0 : stop if number == last else None]:
                 yield bytes(run)
 
+    def count(self, lo: bytes, hi: bytes) -> int:
+        (first, _, start), (last, _, stop) = self._locate(lo), self._locate(hi)
+        return (sum(map(len, self._pages[first:last])) - start + stop) // self._record_bytes
+
     def take(self, lo: bytes, size: int) -> tuple[bytes, bytes]:
         """About that many bytes of records from `lo` on, and the key from which the rest follow."""
         found, size = bytearray(), size + -size % self._record_bytes

@@ -33,6 +33,7 @@ class Summary(NamedTuple):
 
 
 _EXISTS, _CURRENT, _WANTING, _VOTED, _JUDGED = 1, 2, 4, 8, 16
+_NO_SHARES = [bytes(SUMMARY_BYTES - DIGEST_BYTES - 1) + bytes([flags]) for flags in (0, _VOTED)]
 _HEADLESS = 32
 """Only a notice is known, as on a stand-in that has missed a write. That is no deletion, which comes with a header."""
 
@@ -83,6 +84,11 @@ def is_wanting(summary: bytes) -> bool:
 
 def has_votes(summary: bytes) -> bool:
     return bool(summary and summary[-1] & _VOTED)
+
+
+def without_shares(summary: bytes) -> bytes:
+    """Only its digest, and whether it has votes. That is the same on a holder and on a stand-in that has adopted it."""
+    return summary[:DIGEST_BYTES] + _NO_SHARES[has_votes(summary)]
 
 
 def is_settled(summary: bytes) -> bool:

@@ -61,6 +61,8 @@ class GetDigests(Message):
 
     range: Range
     own: Digest
+    without_shares: bool = False
+    """Of the heads as `summary.without_shares` leaves them. Only under `protocol-6`."""
 
 
 class Digests(Message):
@@ -74,6 +76,7 @@ class Digests(Message):
 class GetHeads(Message):
     range: Range
     cells: Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=CELLS)]], msgspec.Meta(max_length=CELLS)]
+    without_shares: bool = False
 
 
 class Heads(Message):

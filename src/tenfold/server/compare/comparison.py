@@ -1,6 +1,6 @@
 """Finding every file in a group on which some fellow holder differs from this server.
 
-The group is cut into ranges of up to 2,048 files, and each range into 64 cells. All sources give the digests of a
+The group is cut into ranges of up to 3,072 files, and each range into 64 cells. All sources give the digests of a
 range's cells, and only cells whose digests differ are listed. A digest is the hash of the very list, so one source's
 list can be checked against the word of all the others.
 """
@@ -19,9 +19,11 @@ from tenfold.server.compare import table
 from tenfold.server.compare.sources import Sources
 from tenfold.store.store import Store
 
-RANGE_FILES = MAX_RANGE_FILES // 2
+RANGE_FILES = MAX_RANGE_FILES * 3 // 4
 """Sources differ a little in their counts, so a range is split well before any would refuse it."""
 _CELL_BYTES = RANGE_FILES // CELLS * wire.HEAD_BYTES
+_PART_FILES = RANGE_FILES * 15 // 16
+_NEARLY_ALL = CELLS * 3 // 4
 _SPLIT_BITS = 4
 _DOUBTFUL_SPLITS = 256
 """How often a range is split on the word of servers that may all be lying. It is enough for millions of files."""
@@ -43,13 +45,17 @@ class Comparison:
         take: Callable[[list[Difference]], Awaitable[None]],
         *,
         only_theirs: bool = False,
+        may_ignore_shares: bool = False,
     ) -> None:
         """`take` gets the differences of one range at a time.
 
         With `only_theirs`, it is no difference that a source lacks a file. One that lacks nearly all then costs little.
+        If it `may_ignore_shares`, summaries can come `without_shares`. They do once nearly all cells of a range differ,
+        as they do between a holder and a stand-in that knows every file but has yet to copy any.
         """
         self._store = store
-        self._only_theirs = only_theirs
+        self._only_theirs, self._may_ignore_shares = only_theirs, may_ignore_shares
+        self._ignores_shares = False
         self._sources = sources
         self._take = take
         self._doubtful_splits = _DOUBTFUL_SPLITS
@@ -72,30 +78,33 @@ class Comparison:
         start = int.from_bytes(index[:8]) >> 64 - MAX_RANGE_BITS - CELL_BITS
         where, cell = Range(MAX_RANGE_BITS, start >> CELL_BITS), start % CELLS
         keys = list(self._sources.remaining)
-        replies = await asyncio.gather(*(self._list(key, where, [cell]) for key in keys))
+        replies = await asyncio.gather(*(self._list(key, where, [cell], bare=False) for key in keys))
         lists = {key: reply[cell][0] for key, reply in zip(keys, replies, strict=True) if reply}
-        own = await self._store.digests.lists(where, [cell])
+        own = await self._store.digests().lists(where, [cell])
         assert own is not None, "thousands of files cannot share so long a prefix"
         if differences := self._differences(own[cell], lists):
             await self._take(differences)
 
     async def count(self, group: Group) -> tuple[int, list[int]]:
         """How many files this server has in a group, and each source that answers. Counting stops at a few thousand."""
-        files, _, replies = await self._ask_digests(Range(group.bits, group.prefix))
+        files, _, replies = await self._ask_digests(Range(group.bits, group.prefix), bare=False)
         return files, [reply.files for reply in replies.values()]
 
-    async def _ask_digests(self, where: Range) -> tuple[int, list[bytes], dict[bytes, wire.Digests]]:
-        files, own = await self._store.digests.of(where)
-        request, keys = wire.GetDigests(where, table.digest_of_all(own)), list(self._sources.remaining)
+    async def _ask_digests(self, where: Range, *, bare: bool) -> tuple[int, list[bytes], dict[bytes, wire.Digests]]:
+        files, own = await self._store.digests(without_shares=bare).of(where)
+        request, keys = wire.GetDigests(where, table.digest_of_all(own), bare), list(self._sources.remaining)
         if files > RANGE_FILES:
             return files, own, {}
         answers = await asyncio.gather(*(self._sources.ask(key, request, wire.Digests) for key in keys))
         return files, own, {key: reply for key, reply in zip(keys, answers, strict=True) if reply}
 
     async def _compare(self, where: Range) -> list[Range]:
-        """Returns the parts to compare instead, if the range has too many files."""
-        files, own, replies = await self._ask_digests(where)
-        if files > RANGE_FILES or self._is_crowded(where, replies):
+        """Returns what to compare instead: its parts if it has too many files, or itself without shares."""
+        files, own, replies = await self._ask_digests(where, bare=(bare := self._ignores_shares))
+        if files > RANGE_FILES:  # Into no more parts than it needs, since each costs a request to every source.
+            needed_bits = (self._store.row_count(*where.edges()) // _PART_FILES).bit_length()
+            return where.split(min(needed_bits or _SPLIT_BITS, _SPLIT_BITS))
+        if self._is_crowded(where, replies):
             return where.split(_SPLIT_BITS)
         told: dict[bytes, list[bytes]] = {}
         for key, reply in replies.items():
@@ -109,21 +118,25 @@ class Comparison:
             for cell in (range(CELLS) if theirs is not own else ())
             if theirs[cell] != own[cell] and (theirs[cell] or not self._only_theirs)
         }
-        if (lists := await self._store.digests.lists(where, sorted(differing))) is None:  # It has grown meanwhile.
+        if self._may_ignore_shares and not bare and files > CELLS and len(differing) > _NEARLY_ALL:
+            self._ignores_shares = True
+            return [where]
+        lists = await self._store.digests(without_shares=bare).lists(where, sorted(differing))
+        if lists is None:  # It has grown meanwhile.
             return where.split(_SPLIT_BITS)
-        if differences := await self._compare_cells(where, lists, told):
+        if differences := await self._compare_cells(where, lists, told, bare=bare):
             await self._take(differences)
         return []
 
     async def _compare_cells(
-        self, where: Range, own: dict[int, bytes], told: dict[bytes, list[bytes]]
+        self, where: Range, own: dict[int, bytes], told: dict[bytes, list[bytes]], *, bare: bool
     ) -> list[Difference]:
         """This server's files may have changed since it sent its digests, so it goes by their lists as they are now."""
         announced: dict[int, dict[bytes, bytes]] = {}
         for cell, packed in own.items():
             known = b"", table.digest(packed)
             announced[cell] = {key: theirs[cell] for key, theirs in told.items() if theirs[cell] not in known}
-        lists = await self._sources.collect(announced, lambda key, wanted: self._list(key, where, wanted))
+        lists = await self._sources.collect(announced, lambda key, wanted: self._list(key, where, wanted, bare=bare))
         for cell in own:
             lists[cell] |= {key: b"" for key, theirs in told.items() if not theirs[cell]}
         return [one for cell in own for one in self._differences(own[cell], lists[cell])]
@@ -136,9 +149,11 @@ class Comparison:
         self._doubtful_splits -= (refused := any(reply.files > MAX_RANGE_FILES for reply in replies.values()))
         return refused and self._doubtful_splits >= 0
 
-    async def _list(self, key: bytes, where: Range, cells: list[int]) -> dict[int, tuple[bytes, bytes | None]]:
+    async def _list(
+        self, key: bytes, where: Range, cells: list[int], *, bare: bool
+    ) -> dict[int, tuple[bytes, bytes | None]]:
         reply_bytes = len(cells) * _CELL_BYTES if where.bits < MAX_RANGE_BITS else 0
-        reply = await self._sources.ask(key, wire.GetHeads(where, cells), wire.Heads, reply_bytes)
+        reply = await self._sources.ask(key, wire.GetHeads(where, cells, bare), wire.Heads, reply_bytes)
         if (
             not reply
             or len(reply.cells) != len(cells)

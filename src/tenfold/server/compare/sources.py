@@ -1,7 +1,6 @@
 """Asking several fellow holders for the same things, while downloading each different answer only once."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping
 from typing import TypeVar
 
@@ -51,8 +50,7 @@ class Sources:
         ahead = self._waiting[key]
         try:
             while not future.done() and key in self.remaining:
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(asyncio.shield(future), SILENT_S / 4)
+                await asyncio.wait([future], timeout=SILENT_S / 4)
                 silent_s = now() - max(started_at, self._heard_at[key]) - (grace_s := self._contacts.grace_s)
                 if now() - started_at > TIMEOUT_S + grace_s or (silent_s > SILENT_S and self.can_spare([key])):
                     break

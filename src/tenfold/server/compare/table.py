@@ -89,10 +89,11 @@ async def answer(store: Store, boot: int, question: wire.Question) -> Message:
                 states.append(wire.pack_state(state))
                 size += len(states[-1])
         return wire.States(boot, states)
+    kept = store.digests(without_shares=question.without_shares)
     if isinstance(question, wire.GetDigests):
-        files, digests = await store.digests.of(question.range)
+        files, digests = await kept.of(question.range)
         return wire.Digests(boot, files, [] if digest_of_all(digests) == question.own else digests)
-    lists = await store.digests.lists(question.range, question.cells)
+    lists = await kept.lists(question.range, question.cells)
     if lists is None or len(lists) < len(question.cells):
         raise Refusal(Reason.TOO_LARGE, "that is too many files to list")
     return wire.Heads(boot, [lists[cell] for cell in question.cells])
