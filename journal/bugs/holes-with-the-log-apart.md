@@ -1,6 +1,6 @@
 # With the log on another disk, going back to 0.7.0 lost saves, and two notices could be forgotten
 
-**Found by** an independent review of [the log on flash](../one-sync-a-round.md), before any release had it. All three faults lie outside `model/two_disks.py`.
+**Found by** an independent review of [the log on flash](../one-sync-a-round.md), before any release had it. All four faults lie outside `model/two_disks.py`.
 
 ## Going back after a crash
 
@@ -39,3 +39,10 @@ The model has no such shortcut, and 400 random runs of kills and restores never 
 **Fix.** Every start takes in what that note carries.
 
 **Test.** `tests/simulation/test_log_moves_back.py`.
+
+## Another server's disk
+
+A server with `log = here` moved a stopped folder's log out before it saw that the folder was another server's, and moved it back as it refused. If the power failed or the disk was pulled in between,
+the owner refused its own folder, whose log was now the other's. The log of a folder with another owner now stays where it is.
+
+**Test.** `test_a_crash_of_a_server_that_was_given_the_wrong_disk_does_not_lock_its_owner_out` in `tests/store/test_log_place.py`.

@@ -8,6 +8,7 @@ import pytest
 
 from tenfold.store import manifest
 from tenfold.store.log_place import SPARE_LOGS
+from tenfold.store.parts import OWNER
 from tenfold.store.store import StoreError
 from tenfold.store.volume import LOG_NAMES
 from tests.simulation.loop import KilledError
@@ -174,6 +175,24 @@ def test_another_servers_folder_is_refused_and_left_as_it_is():
             await machine.start(server=b"other")
         assert not (await machine.start()).fresh
         assert await state_of(machine, file) == saved
+
+    simulate(scenario)
+
+
+def test_a_crash_of_a_server_that_was_given_the_wrong_disk_does_not_lock_its_owner_out():
+    async def scenario(machine):
+        store = await machine.start(log_apart=True)
+        saved = await save(machine, file := ModelFile(0))
+
+        async def stop():
+            store.put_meta(OWNER, b"ours")
+            await store.close()
+
+        await machine.run(stop())
+        await machine.start(log_apart=True, server=b"other")
+        machine.cut_power()
+        assert not (await machine.start(log_apart=True)).fresh
+        assert await state_of(machine, file) == saved and logs_on(machine.key_drive)
 
     simulate(scenario)
 

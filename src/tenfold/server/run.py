@@ -32,14 +32,12 @@ from tenfold.server.server import Server
 from tenfold.server.upgrading import with_required_features
 from tenfold.store.disk import FolderDisk, Stalls
 from tenfold.store.errors import DiskFullError, ForgottenError, StoreError
+from tenfold.store.parts import OWNER, UNKNOWN_OWNER
 from tenfold.store.store import KeyFolder, Store
 
 log = logging.getLogger(__name__)
 
 PROGRESS_FOLDER = "progress"
-_OWNER = b"owner"
-_UNKNOWN = b"?"
-"""The owner of a folder from before owners were noted, if the next to open it was not the last. It may be another's."""
 OPEN_FILES = 2 * MAX_STREAMS
 
 
@@ -145,10 +143,10 @@ async def _serve(
         with _listening(settings.listen):
             await server.start(settings.listen, partial(_vet, disk))
         server.watch_port(asks_router=settings.asks_router)
-        if not store.get_meta(_OWNER):
+        if not store.get_meta(OWNER):
             with suppress(DiskFullError):
                 store.put_meta(
-                    _OWNER, folder.entry.key if store.fresh or server.membership.guard.had_last_run else _UNKNOWN
+                    OWNER, folder.entry.key if store.fresh or server.membership.guard.had_last_run else UNKNOWN_OWNER
                 )
         log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
         on_listening()
@@ -191,7 +189,7 @@ def _vet(disk: DataDisk, folder: Folder) -> None:
 
 def _check_owner(store: Store, folder: ServerFolder) -> None:
     """Another server's views, and its mark for leaving, must not pass for this one's."""
-    if (owner := store.get_meta(_OWNER)) and owner not in (folder.entry.key, _UNKNOWN):
+    if (owner := store.get_meta(OWNER)) and owner not in (folder.entry.key, UNKNOWN_OWNER):
         other = folder.roster.by_key.get(owner)
         whose = other.name if other else "a server that this one's roster does not list"
         raise BadInputError(

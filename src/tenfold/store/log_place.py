@@ -20,7 +20,7 @@ from tenfold.store.checkpoint import checkpoint
 from tenfold.store.errors import StoreError
 from tenfold.store.log import NUMBERS
 from tenfold.store.manifest import LOG_APART_FORMAT, write_manifests
-from tenfold.store.parts import LOG_PLACE, META_TOO, RESERVE_BYTES, TORN, Parts
+from tenfold.store.parts import LOG_PLACE, META_TOO, OWNER, RESERVE_BYTES, TORN, UNKNOWN_OWNER, Parts
 from tenfold.store.volume import LOG_NAMES, KeyFolder
 
 logger = logging.getLogger("tenfold.store")
@@ -65,6 +65,8 @@ def allow_for_loss(parts: Parts, start: int, *, is_whole: bool, is_empty: bool) 
 async def settle(parts: Parts, *, apart: bool) -> None:
     """Move the log to where it should be, if both disks have room for that. Blocks."""
     volume, keys = parts.volume, parts.volume.keys
+    if keys and parts.meta.get(OWNER, UNKNOWN_OWNER) not in (keys.server, UNKNOWN_OWNER):
+        return  # The server is about to refuse this folder. A crash meanwhile must not leave its log here.
     if keys and apart and not volume.is_log_apart and keys.disk.free_bytes() < 9 * parts.log.limit_bytes:
         logger.warning("the disk of the server's own folder has no room for the log, which stays in the data folder")
     elif apart != volume.is_log_apart and volume.disk.free_bytes() > RESERVE_BYTES + 4 * parts.dirty_bytes:

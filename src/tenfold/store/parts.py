@@ -55,6 +55,10 @@ SUSPECT = b"\0suspect"
 """The meta key that has the next start read every row."""
 LOG_PLACE = b"\0log"
 """The meta key that names a log which lies on another disk."""
+OWNER = b"owner"
+"""The meta key under which a server puts its key."""
+UNKNOWN_OWNER = b"?"
+"""The owner of a folder from before owners were noted, if the next to open it was not the last. It may be another's."""
 SEARCHED_BYTES = 128 << 10
 
 
