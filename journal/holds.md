@@ -105,9 +105,9 @@ The simulator does not count processor time, and we have not timed real servers.
 
 ## What is still open
 
-- On more than ten servers the ceiling is audited, as quotas are, and saves do not wait for that. On 30 servers a burst of 20 seconds reached 2.0 quotas before it was refused.
+- On more than ten servers the ceiling is audited, as quotas are, and saves do not wait for that. On 30 servers a burst of 20 seconds reached 2.0 quotas before it was refused. A cure would have each save wait for a count of the whole grid, which is a round trip that small saves must not gain. Giving each server a fixed part of the ceiling would refuse honest members whose few large files lie on the same ten. Neither was built.
 - Work since the last midnight has no guarantee against a key.
-- Large uploads are checked before their parts are put together, and charged after. Several that commit at the same moment can therefore pass the ceiling, as they can the quota. Four rewrites of a quarter of the quota each reached 1.75 quotas in the simulator.
+- Large uploads were checked before their parts are put together, and charged after. Several that commit at the same moment could therefore pass the ceiling, as they can the quota. Four rewrites of a quarter of the quota each reached 1.75 quotas in the simulator. They are now checked once more in the step that stores them, which has ended this.
 - A thief of the keeper's key can lower a quota, and history then gives way. With a quota of one byte, the held version stayed, and both other earlier ones went. Lowering the servers' disks in the roster erased nothing in the simulator.
 - Each refused save is settled by a save of a header, which passes the ceiling by about 2 kB on each holder.
 

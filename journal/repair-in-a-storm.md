@@ -36,6 +36,12 @@ Each change removes requests of one kind, so its gain can be read off by itself.
 | A holder does not ask about a file at which fewer than three differ, until the group is calm | A return: 36 `GetKept` a file, by holders that lacked nothing |
 | A former holder says which midnights it has to pass on, and a successor that has them asks nobody | `GetKept` for freeing: 14.5 to 0 |
 | The archive keeps the sums of its digests up to date, and unsettled files are found without a scan | History and comparing in the calm: 1.2 cores to 0.3, with more comparisons |
+| A holder that waits for a file's current version does not ask for the earlier ones again | 81 `GetKept` in 18 s for one file, to at most 18 |
+| An earlier version that came as a change is filled from its base | Stand-ins fetch under 38 MiB for a file of 32 MiB, from 48 |
+
+A job that is under way also ignores word of a save that it has already taken. Before, each of nine feeds made it ask all
+nine holders again. Freeing shares now waits for the budget, and a large group compares its lists at most every 20 s.
+Those three were not measured by themselves.
 
 Three `Supply` requests are the least for a small share, and each earlier version adds three `Fetch`.
 
@@ -44,6 +50,7 @@ Three `Supply` requests are the least for a small share, and each earlier versio
 | Option | Why not |
 |---|---|
 | One envelope for any requests to the same server | It would lower the count and none of the work. Nine `Look`s are nine rows read from nine hard disks, in an envelope or not. Only the lists of earlier versions are batched, since dating a copy does need every holder's word |
+| Asking only three holders when a write waits for the repair | Such jobs are now over half of repair's questions in a storm. But a job counts the witnesses among its answers to tell whether the save needs this server. With three, every large catch-up would outrank all other repair |
 | Waiting two minutes in every group | A group of up to 32 files is copied in seconds, and small grids would only be repaired later. With seven holders away no share is to spare, so there is no wait either. At the real size the wait is 0.15% of the 22 hours that the sixth share takes |
 | Counting a file of which only a notice is known as one that exists | A first trial did so, because such a summary read as a deletion, and cost 81 `Look`s for each edit that stand-ins missed. Those rows could then never be buried, and would count as files. A flag of its own has neither effect |
 
