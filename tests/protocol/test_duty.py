@@ -137,6 +137,14 @@ def test_a_failed_task_ends_the_invitation_and_rests_grow_while_nothing_changes(
     assert (stand_in.seat.invitation, rests_s) == (None, [0.1, 1.1, 5.0])
 
 
+def test_a_server_that_has_found_its_slot_taken_needs_no_credit_to_take_it_back():
+    holder = Server(5, with_stand_ins([5]))
+    holder.step(do.Woke())
+    holder.step(do.Failed("outbid"))
+    holder.step(do.Invited(KEYS[0], Invite(GROUP, 5, True), is_copying=False))
+    assert holder.duty.is_pressing(Silence({}), holder.now)
+
+
 def test_a_councillor_polls_once_and_then_rests_until_it_is_woken():
     assert Server(15).round() == ([], [do.Look], math.inf)
 

@@ -186,6 +186,8 @@ class Duty:
             if invitation != seat.invitation:
                 self._inviters.queue(inviter, invitation, self._now)
             return
+        if self._inviters.may_interrupt(inviter, self._now):
+            self._stuck = None  # That it has lost its slot must not make this join wait for credit.
         self._inviters.serve(inviter)
         seat.invitation = invitation
         self._actions.append(do.Wake())
