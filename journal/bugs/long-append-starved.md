@@ -17,3 +17,6 @@ if it has begun, and on such a line the first part of 1 MiB itself arrived after
 
 **The cost.** The part that shared a window with the old end is sent twice: at most 1 MiB, so under 2.5 times the bytes for 0.7 to 1.5 MB and under 1.6 times for 4 MB
 (`tests/simulation/test_long_appends.py`). The file gets a table, and up to 2 MiB of free chunks until later appends fill them.
+
+**Parts that were on their way were sent twice.** When an attempt was overtaken, its parts in flight were forgotten, although the line still carried them and holders took them. With a colleague's lines of 20 kB, 4 MB took 2.2 to 2.4 times its shares, by the schedule.
+The next attempt now waits for those that it can use before it begins at that holder. Three seeds then took 1.6, 1.9 and 1.9 times.

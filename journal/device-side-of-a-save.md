@@ -1,0 +1,71 @@
+# The device's part in the slowest saves
+
+A [trace of 0.7.0](where-the-time-goes.md#the-field) found that of the slowest 1% of saves, 27% had raced with their device's second process, 13% with another household, 20% were behind a large save, and 17% needed a claim.
+Without any one of those groups the p99 would fall from 409 ms to between 391 and 401. So each cure below is worth a few percent of it, which is less than one run varies. Each was therefore timed on a load that has only its cause.
+
+## A second process hands its edit over
+
+A command claimed the file, which overtook the program beside it. That sat through the command's three rounds and then made three of its own.
+
+| Option | Outcome |
+|---|---|
+| Leave the claim in the device folder | Built in an earlier release. It helps only once the command has ended |
+| Lend the claim while the first process lives | Not built. It would work for every kind of edit, but the lender's next edit would wait for the borrower's two rounds, on new connections |
+| **Hand the edit over** | Chosen, for writes, appends and replacements of up to 64 KiB. A function cannot be handed over, so directories still race |
+
+The danger is a taker that is stopped with an edit in hand, and applies it an hour later on top of newer saves. Our first design allowed it one attempt, under its standing claim. That costs six rounds whenever another household has come first.
+So the taker instead asks before each attempt whether the edit is still wanted. Each attempt then has a claim from before a moment at which the caller still waited, as the caller's own would.
+
+A socket in the device folder would need no key, but breaks programs that copy the folder, and is left behind by a kill. An abstract socket can be reached by anyone on the machine, so its messages are sealed.
+While reading the result we found that the taker counted such a version as its own. A mount could then have discarded a file with a command's edit in it as its own temporary file. It now counts as shared.
+
+**Cost.** If the taker is killed in mid-save, the asker's outcome is unknown, where alone it would have succeeded. A stopped process costs each first save 20 ms. Windows has no hand-over.
+
+SECOND
+
+## A losing write is answered at once
+
+A write that meets a rival carries a claim, and its refusal waited in the queue with that claim. So the loser kept its holds at the other servers, and both stood still for 300 ms. A holder now answers at once if another session has the turn.
+In the simulator two devices saved within 100 ms of each other, with 0.5% loss, on two seeds. Saves over 600 ms fell from 12 and 17 of 800 to 6 and 9, and the p99 from 692 and 694 ms to 592 and 643. The medians rose by 2 to 4 ms.
+
+## A segment's writes go as datagrams
+
+`python -m bench.field large --servers 10 --flash`, on a busy machine, in ms. Each is the median of eight.
+
+| Save | By TCP: first; second; a small one after it | As datagrams |
+|---|---|---|
+| 128 KiB | 327; 256; 112 | 259; 256; 113 |
+| 380 KiB | 587; 547; 116 | 593; 590; 141 |
+
+The gain is the dial. An earlier trial had sent up to 400 kB so, but that size gained nothing here and delayed the next small save. The limit is 64 KiB for each holder, or a save of 170 kB.
+Only streams obey limits on bandwidth, so a write keeps to them where one is known. A new device can pass a volunteer's limit by one such write.
+
+## A claim along with a read: built, and left out
+
+A trial had taken the share of saves over 350 ms from 4.0% to 3.5%, but by letting its benchmark say which reads an edit would follow. `expect_edit` does that already, and mounts call it.
+A device that has to guess may not claim for every read by a write cap, since that costs ten syncs and overtakes a writer who is pausing. [The patch](patches/claim-with-a-read.patch) claims only for a file that this device has saved before, and that has rested for two minutes.
+In `python -m bench.rounds --seed 3 --files 600 --seconds 100`, saves that claim fell from 13% to 12%, and the p99 from 514 to 504 ms. That is too little for letting reads change what servers hold.
+
+## A new device's first read
+
+It had gone from 141 to 211 ms when reads began to need a poll. A device that knew no distances sent the poll along with a claim or a notice, but with a read only after seven holders had answered. It now goes along there too, at 11 more small packets.
+In `python -m bench.rounds --servers 30 --packets --seconds 20 --files 100 --unconnected 0.3`, the median fell from 143 to 85 ms on seed 1, and from 196 to 119 on seed 2. The poll's rules are unchanged.
+
+## The claim inside the header does not pay
+
+Leaving the carried claim out altogether had saved a device 15% of a paced save, so a header that stands for it was expected to do nearly as much. A sampled profile of 2,400 saves shows where a save's time goes:
+
+| Part | Share |
+|---|---|
+| Sending 20 requests, and receiving their replies, in the transport | 32% |
+| The event loop's waiting and timers | about 8% |
+| Counting the replies, and decoding them | 9% |
+| Building and sealing the change | 7% |
+| Making and signing the header, with its author | 7% |
+| Preparing the carried claim | 6.5% |
+| of which its signature | about 1% |
+
+A header could replace only that signature. The rest is the lookup of the device's floor, the length of the turn and the bookkeeping for an answer, which are needed wherever the number travels.
+Servers would also have to keep and show a whole header as proof of a claim. So the format stays. The ten empty answers to a carried claim now take a short cut.
+
+CPU
