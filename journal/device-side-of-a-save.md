@@ -1,7 +1,7 @@
 # The device's part in the slowest saves
 
 A [trace of 0.7.0](where-the-time-goes.md#the-field) found that of the slowest 1% of saves, 27% had raced with their device's second process, 13% with another household, 20% were behind a large save, and 17% needed a claim.
-Without any one of those groups the p99 would fall from 409 ms to between 391 and 401. So each cure below is worth a few percent of it, which is less than one run varies. Each was therefore timed on a load that has only its cause.
+Without any one of those groups the p99 would fall from 409 ms to between 391 and 401. So each cure below is worth a few percent of it, which is less than one run varies. Most were therefore timed on a load that has only its cause.
 
 ## A second process hands its edit over
 
@@ -19,14 +19,24 @@ So the taker instead asks before each attempt whether the edit is still wanted. 
 A socket in the device folder would need no key, but breaks programs that copy the folder, and is left behind by a kill. An abstract socket can be reached by anyone on the machine, so its messages are sealed.
 While reading the result we found that the taker counted such a version as its own. A mount could then have discarded a file with a command's edit in it as its own temporary file. It now counts as shared.
 
+On real processes, two askers made 1,458 appends while the taker was stopped or killed every few seconds. 445 were handed over, one had an unknown outcome, and all that returned were in the file once, in order and at their offsets.
+
 **Cost.** If the taker is killed in mid-save, the asker's outcome is unknown, where alone it would have succeeded. A stopped process costs each first save 20 ms. Windows has no hand-over.
 
 SECOND
 
-## A losing write is answered at once
+## Answering a losing write at once: built, and left out
 
-A write that meets a rival carries a claim, and its refusal waited in the queue with that claim. So the loser kept its holds at the other servers, and both stood still for 300 ms. A holder now answers at once if another session has the turn.
-In the simulator two devices saved within 100 ms of each other, with 0.5% loss, on two seeds. Saves over 600 ms fell from 12 and 17 of 800 to 6 and 9, and the p99 from 692 and 694 ms to 592 and 643. The medians rose by 2 to 4 ms.
+A write that meets a rival carries a claim, and its refusal waits in the queue with that claim. So the loser can keep its holds at other servers, and both then stand still for 300 ms. [The patch](patches/answer-a-losing-write.patch) answers at once, and drops the claim, if another session has the turn.
+In the simulator two devices saved within 100 ms of each other, 800 times on each of two seeds, with 0.5% loss. The last column is from `test_a_handover_among_many_nearly_always_costs_one_extra_round`, which allows 12.
+
+| | Median | p90 | p99 | Over 600 ms | Of 120 saves among eight devices, those with a further round |
+|---|---|---|---|---|---|
+| As it is | 312; 343 | 418; 467 | 692; 694 | 12; 17 | at most 12 |
+| Answered at once | 316; 345 | 407; 467 | 592; 643 | 6; 9 | 44 |
+| Only if nobody else waits, and the writer repeats the same claim | 321; 353 | 433; 477 | 606; 630 | 8; 11 | 34 |
+
+It helps one racing save in a hundred, and such races are 0.7% of saves. It makes a quarter of the hand-overs on a busy file ask again. The earlier trial had not measured that.
 
 ## A segment's writes go as datagrams
 

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tenfold.client.cache import siblings
 from tenfold.grid import ports
 from tests.live_grid import LiveGrid
 
@@ -25,6 +26,7 @@ def pytest_runtest_protocol():
 
 
 def pytest_configure():
+    siblings.TAKERS = 0  # A test's own connections stand for other devices, although they often share a device folder.
     if os.environ.get("CI") and not (os.geteuid() == 0 and os.access("/dev/fuse", os.W_OK)):
         raise pytest.UsageError("CI needs root and /dev/fuse, or it would skip the audit and the mount's tests")
 

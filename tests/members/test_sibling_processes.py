@@ -21,6 +21,7 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux has 
 def patient(monkeypatch):
     """So that a busy machine passes nobody over."""
     monkeypatch.setattr(siblings, "SETTLED_S", 0)
+    monkeypatch.setattr(siblings, "TAKERS", 4)
     for name in "_GREETING_S", "_ANSWER_S", "LATE_S":
         monkeypatch.setattr(siblings, name, 60)
 

@@ -36,7 +36,7 @@ from tenfold.peers.timing import LATE_S
 MAX_HANDED_BYTES = 64 << 10
 SETTLED_S = 1.0
 """A process takes edits once it has run for so long. A command would only keep others waiting as it ends."""
-_TAKERS = 4
+TAKERS = 4
 _GREETING_S = 0.02
 _ANSWER_S = 0.25
 _NONCE_BYTES = 16
@@ -134,7 +134,7 @@ class Siblings:
         """The caps for which this process has asked. It takes no edit of those, or two could wait for each other."""
         self._secret, self._take, self._now = secret, take, now
         name = tagged_hash("siblings-name", secret)[:16].hex()
-        self._names = [f"\0tenfold-{name}-{slot}" for slot in range(_TAKERS)] if sys.platform == "linux" else []
+        self._names = [f"\0tenfold-{name}-{slot}" for slot in range(TAKERS)] if sys.platform == "linux" else []
         self._listens_at = now() + SETTLED_S
         self._listener: socket.socket | None = None
         self._taking: set[asyncio.Task[None]] = set()
