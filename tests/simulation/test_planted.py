@@ -63,7 +63,7 @@ def test_the_bug_is_caught(bug):
 def test_chance_alone_catches_an_acknowledgement_of_an_overtaken_write():
     """Seeds that end in 4 have a scripted race. Of the others about one in a hundred loses an edit."""
     bug, unscripted = "acknowledge-when-overtaken", [seed for seed in range(800) if seed % 10 != 4]
-    assert_caught(bug, *CAUGHT_BY[bug], (87, 403, 583, 627, 676), unscripted)
+    assert_caught(bug, *CAUGHT_BY[bug], (272, 367, 373, 732), unscripted)
 
 
 def test_pauses_alone_catch_an_acknowledgement_of_an_overtaken_write():
