@@ -31,7 +31,6 @@ async def test_no_save_fails_in_a_surge_of_twice_the_capacity(world):
     assert {kind for kind, _ in await offer(world, files, 2 * capacity(write_s), 30)} == {"Stat"}
 
 
-@known("servers that rejoin take processor time from saves, which are tried only until the device's timeout")
 @simulated(servers=13, group_bits=3, converges=False)
 async def test_nor_when_a_third_of_the_servers_restart_at_the_peak(world):
     devices, write_s, third = [world.device() for _ in range(16)], 0.05, world.servers[:4]

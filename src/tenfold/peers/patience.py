@@ -28,6 +28,7 @@ class Patience:
         self._timeout_s = timeout_s
         self._extra_s = 0.0
         self._furthest = 0
+        self._has_recovered = False
         self.renew()
 
     def renew(self) -> None:
@@ -56,6 +57,11 @@ class Patience:
     def allow(self, extra_s: float) -> None:
         """There is reason to wait up to this much longer than usual."""
         self._extra_s = max(self._extra_s, extra_s)
+
+    def note_recovery(self) -> None:
+        """Seven holders are back after an outage, and may have yet to catch up. Once, the allowance begins anew."""
+        if self._extra_s and self._failures and not self._has_recovered:
+            self._has_recovered, self._deadline = True, max(self._deadline, self._host.now())
 
     def spent(self) -> bool:
         """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
