@@ -68,3 +68,6 @@ Copying at every move would end that, and would make each move an upload. The co
 - **A removed hard link** [counts as a name](removed-hard-links-refuse.md) when caps are taken back, and **`mv` on a mount** [removes only what it has copied](notices-follow-the-name.md).
 - **A cap opens a file that was renamed over its own and back.** This cannot be prevented. `mv -f wages notice; mv notice wages` makes the same calls as an editor's save of `notice` that is followed by a rename, where the cap must go on working.
   Copying into the old file in place of a pointer would not help: the second rename then carries the old file, with its cap, to the name `wages`.
+- **`ln` and then `rm`** is still open. [Refusing a hard link out of a share](patches/refuse-links-out-of-shares.patch), with `EXDEV` on a mount, was built and closes the listed case.
+  It also refuses links between two bare caps, or two aliases that were added by their caps, and 20 of about 500 nearby tests made such links. And it is half a cure: `ln wages shared/wages`, then `rm shared/wages`, leaves the same keys behind.
+  A whole cure keeps every hard link within one share, as within one file system. Giving the other names fresh keys at the `rm` cannot work, since the remover may not reach them, and the link in the share's trash is still a name.

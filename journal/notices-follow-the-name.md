@@ -41,6 +41,12 @@ A move to another file system never reaches the mount as a rename, and stays as 
 `model/removal_notices.py` has 2,008 states, and needs each of its six rules. `tests/members/test_notices.py` kills or pauses removals and restores at every step.
 It found one fault that the model, which has a single directory, cannot show: a slow restore of a tree lifted the notice of a file that had been removed from it meanwhile. So a walk now lists its directories again when it ends.
 
+The whole suite then found three more, all from notices now being everywhere:
+
+- The app took the notice for a colleague's save, and put back the side of a conflict that it had just removed. It now compares the last change, not the version.
+- `trash restore` of a name that was in use lifted the notices of a removal that ran beside it, and reported success. It now looks again like the others.
+- Deleting a removed file by its cap was refused as a save. A deletion loses nothing that its caller wants, so it is let through.
+
 ## What it costs
 
 - `rm` of a file takes two saves and one more read, where it took one save. `rm -r` and a restore take one save for each file, 32 at a time. Temporary files that skip the trash cost nothing more.

@@ -172,11 +172,11 @@ def test_what_is_added_to_a_working_directory_in_the_trash(root, here, command, 
     try:
         (root / "tree").remove(recursive=True)
         assert succeeds() != has_notice
-        expire(root, monkeypatch)
         if has_notice:
-            assert [entry.name for entry in root.entries()] == ["f"]
+            (root / "tree").restore()
         else:
-            assert [entry.name for entry in (root / "tree/sub").entries()] == ["b", "new"]
+            expire(root, monkeypatch)
+        assert [entry.name for entry in (root / "tree/sub").entries()] == ["b", *["new"] * (not has_notice)]
     finally:
         os.close(folder)
 

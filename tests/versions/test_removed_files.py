@@ -382,6 +382,7 @@ async def test_a_deletion_by_cap_is_no_work_in_a_removed_tree_and_hides_none(wor
     await (root / "junk").remove(recursive=True)
     await one.delete()
     if is_worked_in:
+        other.saves_in_trash = True  # As on the mount through which it was removed.
         await other.replace(b"work")
     await root.trash()
     await later(world, 31)

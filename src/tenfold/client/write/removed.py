@@ -66,11 +66,11 @@ async def is_in_trash(cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], h
 async def refusing(
     cap: Cap, draft: Draft, opener: Callable[[Cap], "File"], host: Host, *, has_data: bool = False
 ) -> AsyncIterator[None]:
-    """Around an edit of a file. One that only repeats its base is let through. For a directory, `Table` asks."""
+    """Around an edit of a file. One that repeats or deletes its base is let through. For a directory, `Table` asks."""
     is_refused = not cap.directory and await is_in_trash(cap, draft, opener, host)
     if not (is_refused and has_data):
         yield
-    if is_refused and (has_data or Tag.UNCHANGED not in draft.sections):
+    if is_refused and (has_data or not (draft.deleted or Tag.UNCHANGED in draft.sections)):
         raise InTrashError
 
 
