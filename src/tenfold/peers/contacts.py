@@ -228,7 +228,10 @@ class Contacts:
         try:
             if ahead:
                 await asyncio.wait(ahead, timeout=turn_s * len(ahead))
-            async with self._fetching:  # A server that is yet to be asked may have smaller patches.
+            until = self.host.now() + FETCH_S  # A server that is yet to be asked may have smaller patches.
+            while self._swaps and spreading.wants(book, theirs.serial) and self.host.now() < until:
+                await asyncio.wait(self._swaps.values(), timeout=until - self.host.now())
+            async with self._fetching:
                 if spreading.wants(book, theirs.serial):
                     answer = self._send_news(key, spreading.question(book, spreading.MOST_BYTES))
                 elif self._offers_to(theirs.serial):
