@@ -17,13 +17,15 @@ have bid, and those keep its requests until they can vote. No quorum changes, an
 so it already allows any replacement at any time. What could break is the promise that a holder which answers is not
 deposed. `model/roll_calls.py` checks that over every mix of prompt, far, stalled and lost servers.
 
-`python -m bench.blocked_save` gives these medians, in seconds. The first three rows have seven seeds.
+`python -m bench.blocked_save` gives these medians, in seconds. The first three rows have seven seeds, on which the design was tuned.
 
 | | Four holders lost | Six | One, and seven others | Four, and four others |
 |---|---|---|---|---|
 | Heartbeats alone | 9.4 | 10.0 | 10.0 | 14.7 |
 | The first version | 2.9 | 3.5 | 4.4 | 3.9 |
 | With the three cures below, and the two safeguards | 2.7 | 3.3 | 3.8 | 3.6 |
+| Nine other seeds, once stand-ins adopted a file in two round trips | 2.5 | 3.3 | 3.6 | 3.6 |
+| The worst of those | 4.1 | 5.2 | 5.1 | 5.7 |
 
 ## What the timelines showed
 

@@ -27,8 +27,8 @@ stand-in and its predecessor count only together, it finds a stale read, and wit
 
 ## Results
 
-With an adoption that takes five minutes, two to six slots were back after five minutes or more. They are now back within 6 s,
-while no save waits 2 s (`tests/simulation/test_unpaid_debts.py`).
+With an adoption slowed to five minutes, a trial had slots back after 301 s. Two to six are now back within 6 s, while no save
+waits 2 s (`tests/simulation/test_unpaid_debts.py`). On overloaded servers [the return has a cost](slowness-is-not-failure.md#each-change-by-itself).
 
 A stand-in that has caught up still hands its slot back as a planned move, one at a time and after the shares are copied. Its
 holder may have been away for hours, and the group is in no hurry.
