@@ -41,10 +41,11 @@ A move to another file system never reaches the mount as a rename, and stays as 
 `model/removal_notices.py` has 2,008 states, and needs each of its six rules. `tests/members/test_notices.py` kills or pauses removals and restores at every step.
 It found one fault that the model, which has a single directory, cannot show: a slow restore of a tree lifted the notice of a file that had been removed from it meanwhile. So a walk now lists its directories again when it ends.
 
-The whole suite then found three more, all from notices now being everywhere:
+The whole suite then found four more, all from notices now being everywhere:
 
 - The app took the notice for a colleague's save, and put back the side of a conflict that it had just removed. It now compares the last change, not the version.
 - `trash restore` of a name that was in use lifted the notices of a removal that ran beside it, and reported success. It now looks again like the others.
+- The notice is signed today, so a file from last week passed for one that servers do not hold. It gave way to a save that the ceiling then refused. The day now comes from the version that the notice repeats.
 - Deleting a removed file by its cap was refused as a save. A deletion loses nothing that its caller wants, so it is let through.
 
 ## What it costs

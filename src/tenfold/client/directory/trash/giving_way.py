@@ -29,6 +29,8 @@ from tenfold.client.history.revision import NoSuchVersionError, Revision, Unlist
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tenfold.protocol.file.holding import signed_day
 from tenfold.protocol.file.keeping import CLOCK_SLACK_S, DAY_S
 
@@ -199,6 +201,17 @@ class GivingWay:
             if owner_of(header.deed).key != self._member:
                 raise _StaysError
             size = charge_for(header)
-            if signed_day(header) < await self._session.servers_clock.now_us(header.index) // 10**6 // DAY_S:
+            today = await self._session.servers_clock.now_us(header.index) // 10**6 // DAY_S
+            if await self._day_of_content(entry, header) < today:
                 self._old.add(entry.cap)
         self._bytes.setdefault(entry.cap, size)
+
+    async def _day_of_content(self, entry: Entry, header: Header) -> int:
+        """The notice of its removal is a later version with the same content, and may be from today."""
+        if not header.section(Tag.UNCHANGED):
+            return signed_day(header)
+        if not header.history:
+            return min(signed_day(header), header.modified_us // 10**6 // DAY_S)
+        versions = await self._session.file(entry.write_cap).past._replace(with_held=True).own()
+        same = [one.header for one in versions if one.header.sequence >= header.last_change[0]]
+        return min(map(signed_day, [header, *same]))
