@@ -161,9 +161,10 @@ def main() -> None:
                 os.sched_setaffinity(int(thread.name), [core] if server["pid"] in weak else others)
         capacity = 0.0
         if not options.rates:
-            stop = (start := time.monotonic()) + options.seconds / 2
-            capacity = served_s(everywhere(saturate, _SATURATING_DEVICES // len(pools), stop), start, stop)
-            print(json.dumps({"capacity, a second": round(capacity)}), flush=True)
+            stop, before_s = (start := time.monotonic()) + options.seconds / 2, sum(map(cpu_s, weak))
+            done = everywhere(saturate, _SATURATING_DEVICES // len(pools), stop)
+            capacity, each_ms = served_s(done, start, stop), 1e3 * (sum(map(cpu_s, weak)) - before_s) / len(done)
+            print(json.dumps({"capacity, a second": round(capacity), "ms each": round(each_ms, 2)}), flush=True)
         for amount in options.rates or options.times:
             stop, before_s = (start := time.monotonic()) + options.seconds, sum(map(cpu_s, weak))
             done = everywhere(offer, amount * (capacity or 1) / len(pools), start, stop)

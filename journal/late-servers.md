@@ -37,6 +37,7 @@ Simulated, one seed. A write costs a weak server 20 ms, and any request 3 ms mor
 | The queue, with writes put off | 11%; 7.8 s | 2.6 s |
 | And operations on healthy files pass the window | 11%; 8.8 s | 0.34 s |
 | And a device holds back only when four refuse, and never asks one of the three latest first | 1%; 3.0 s | 0.34 s |
+| And servers refuse from a wait of 0.6 s, not 0.1 (for 10 s) | none; 1.1 s | 0.34 s |
 
 At twice the capacity, merely receiving the requests and answering the reads takes 93% of a weak server's time in this model, so little is left for the files that need it.
 At one and a half times, nothing fails, and the p99 is 0.39 s on those files and 0.34 s on the others.
@@ -57,6 +58,33 @@ Polls are not refused, since that would waste a whole save for a request that co
 In `test_no_save_fails_in_a_surge_of_twice_the_capacity`, saves are still refused. Twice the load fits only if each version carries two edits, so every save would have to wait about 7 s for its file's turn.
 A queue of 7 s cannot also be gone 5 s after the surge, and the quick recovery was preferred.
 
+## On real processes
+
+These are short runs on a quiet 32-core machine, in turn with 0.7.0, with several rows side by side. They had all but the last step above, and the release's other changes.
+
+| | 0.7.0 | Then |
+|---|---|---|
+| One core, three times the capacity: served; queues gone after | 111, 86%; 13.6, 12.2 s | 105, 94%; 5.6, 5.0 s |
+| Ten times | 117, 122%; 8.6, 7.5 s | 128, 121%; 4.1, 3.9 s |
+| That capacity, in operations a second | 102, 104 | **86, 98** |
+| 400 writes a second with a core each: p99 | 385, 330 ms | 286, 318 ms |
+| With half a core. None failed | 1.0, 1.3 s | 0.9, 1.4 s |
+| 20 servers on two cores: failed; p99 | 0, 0; 5.7, 9.0 s | **33, 1**; 8.3, 9.9 s |
+| Six of 20 on one core, 500 operations a second: served | 71% | 65% |
+
+The last row shows no gain. Its other 14 servers and its devices shared six cores, and were probably short of time too, so only the simulator shows the gain for a few weak servers.
+
+The failures on two cores were new. Most of a request's wait used to come after it had been admitted, while its sync waited for the loop, and so the arc never saw it. Now the whole wait came first, and the arc closed on a queue that was only 0.1 s long.
+So it now narrows from 0.6 s. In the simulated run above with the second seed, that took saves' p99 from 2.7 to 1.7 s and failures from two to none, and their median from 468 to 650 ms.
+
+## Processor time
+
+A save still costs what it did in 0.7.0: 2,707 against 2,678 µs on a server, and 5,749 against 5,697 on a device, at 40 a second. One core took 2,101 and 1,807 durable writes a second, against 1,870 and 1,778. The aims were 0.7 times, and 3,000.
+Checking a carried claim only when another member turns up spares one signature of three, and its gain is within that noise.
+
+A native transport was not built. In a profile of saturated saves, `net/` is 19% of a server and 41% of a device. On the device a third of that is the system call that sends, and sealing is native already.
+What C could replace is about a fifth of the device, spread over `link.py`, `call.py` and `uplink.py`, whose states the slow paths share. It would be neither small nor written once. On the server no function has over 5%.
+
 ## What failed
 
 - **Every write before every read and claim.** Writes then never waited long enough to be put off, and reads waited in their place: 35% of the operations on the needy files failed, against 11%. Only a write whose claim has had its turn now goes first.
@@ -66,3 +94,4 @@ A queue of 7 s cannot also be gone 5 s after the surge, and the quick recovery w
 - **No limit to a claim's wait.** With 20 devices, claims timed out at 3 s and were sent again, and the queue reached 12 s with almost nothing saved. A read or claim is now refused after 2 s, however few devices there are.
 - **Working three times as long as reading.** That was meant to keep a flood from taking all the time. But a weak server must read promptly to see the notices, and 43% of the needy operations failed at one and a half times its capacity. A slice now lasts 0.3 times the gap before it.
 - **A prompt "busy".** It made the weak holder look near, so devices counted on it and polled the council a round trip too late. The median save on healthy files went from 207 to 277 ms. That answer now counts as 150 ms late.
+- **Slices that grow with the queue,** for larger syncs. At half of the oldest request's wait, the needy files' p99 rose from 1.1 to 2.9 s, since notices are read later. A busy machine could not show whether it saves processor time.

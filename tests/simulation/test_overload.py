@@ -175,16 +175,17 @@ def test_a_crowd_that_waits_for_the_processor_is_refused_and_soon_served_again()
     clock, rng = 0.0, random.Random(0)
     overload = Overload(host, store)
     for devices, waited_s, least, most in (
-        (CROWD - 1, 0.3, 0, 0),
-        (2 * CROWD, 0.3, 0.5, 1),
-        (2 * CROWD, 0.9, 0.5, 1),
+        (CROWD - 1, 0.8, 0, 0),
+        (2 * CROWD, 0.8, 0.5, 1),
+        (2 * CROWD, 1.4, 0.5, 1),
+        (2 * CROWD, 0.5, 0, 0.01),
         (2 * CROWD, 0, 0, 0.5),
     ):
         refused = 0
         for step in range(5000):
             clock += 0.001
             try:
-                overload.admit(Look(0, rng.randbytes(32), only_asks=waited_s < 0.5), step % devices, clock - waited_s)
+                overload.admit(Look(0, rng.randbytes(32), only_asks=waited_s < 1), step % devices, clock - waited_s)
             except Refusal:
                 refused += 1
         assert least <= refused / 5000 <= most
