@@ -70,4 +70,4 @@ Limiting a device's open polls to two gained nothing in an earlier trial.
 A slot that goes to a stand-in and back takes about 350 polls, and 34 signature checks on each of 21 councillors. A short council
 doubles the first half, because each of eight signers publishes the bid again. Servers with twice the processor time that their calm
 load needs therefore stay overloaded for about a minute after a third of them were cut off. On three busy cores with 20,000 shares
-on each server, 112 of 2,100 saves failed, where 1,117 did before joins went first and devices waited.
+on each server, 112 of 2,100 saves failed, where 1,117 did before late servers had their queue, joins went first and devices waited.
