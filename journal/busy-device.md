@@ -14,7 +14,20 @@ So both apply only while the event loop's timers are late three times in a row, 
 
 A merged fetch is an ordinary `Fetch` with a list of places, so servers count and shed it as before. It has none of the care for rot and missing shares: after any trouble each part is fetched by itself.
 
-BUSIEST
+`python -m bench.field device busiest --easy --servers 10 --seconds 8` ran three times in turn with 0.7.0, on a quiet 32-core machine. Every answer was right.
+
+| Edits offered a second, and as many reads | | 0.7.0 | Now |
+|---|---|---|---|
+| 600 | Edits served a second | 202; 234; 227 | 359; 279; 319 |
+| | Edits' p99, in s | 15.9; 13.1; 13.5 | 5.7; 9.2; 7.1 |
+| | Reads' p99, in s | 9.0; 12.7; 10.5 | 1.4; 1.4; 1.9 |
+| | Processor time for a pair, in µs | 4,395; 4,178; 4,055 | 1,770; 2,682; 2,368 |
+| 200 | Edits' p99, in ms | 535; 2,184; 628 | 407; 343; 363 |
+| | Reads' median, in ms | 70; 161; 61 | 115; 126; 118 |
+| | Reads' p99, in ms | 307; 883; 396 | 163; 191; 190 |
+
+**The target of 600 with a p99 of 0.5 s is missed.** It needs under 1,667 µs for a pair, and a margin. The process was only 64 to 76% busy, so the edits also wait for something that we have not found.
+It is not the protocol: in the simulator, where processors take no time, the same load on 64 MiB settles at a p99 of 195 ms for edits and 130 for reads.
 
 ## An upload that sent 3.8 times its size
 

@@ -23,7 +23,15 @@ On real processes, two askers made 1,458 appends while the taker was stopped or 
 
 **Cost.** If the taker is killed in mid-save, the asker's outcome is unknown, where alone it would have succeeded. A stopped process costs each first save 20 ms. Windows has no hand-over.
 
-SECOND
+`python -m bench.field device second --easy --servers 10 --seconds 25` ran three times in turn with 0.7.0, on a quiet 32-core machine. A program saves each of ten files twice a second, and new connections save them a tenth as often. In ms:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| The program's saves: p99 | 222; 180; 193 | 162; 171; 165 |
+| The new connections' saves: median | 152; 152; 152 | 108; 108; 107 |
+| Their slowest, of about 55 | 279; 187; 205 | 217; 183; 174 |
+
+That compares whole releases, and 4 to 12% of the field's packets were late. The gain to the p99 of the mixed load was not measured by itself.
 
 ## Answering a losing write at once: built, and left out
 
@@ -78,4 +86,14 @@ Leaving the carried claim out altogether had saved a device 15% of a paced save,
 A header could replace only that signature. The rest is the lookup of the device's floor, the length of the turn and the bookkeeping for an answer, which are needed wherever the number travels.
 Servers would also have to keep and show a whole header as proof of a claim. So the format stays. The ten empty answers to a carried claim now take a short cut.
 
-CPU
+## Processor time: the target is missed
+
+The aim was 0.7 of 0.7.0's. In the same runs, `python -m bench.field device paced saturated` gave these µs for a save:
+
+| | 0.7.0 | Now | Ratio of medians |
+|---|---|---|---|
+| Paced | 4,678; 4,439; 4,635 | 5,181; 5,314; 5,064 | 1.12 |
+| Saturated | 2,979; 2,838; 3,070 | 3,323; 3,517; 2,999 | 1.12 |
+
+So it has risen. This release adds the day and the earlier authors to each header, notes every holder's clock, and times each round for its alarm, but the rise was not traced to those.
+In the profile above no function of the saver has over 3% by itself. What stands in the way is 20 requests through a transport in Python: a third of the time, and the only part that one change could remove.
