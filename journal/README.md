@@ -79,6 +79,7 @@ The sections below list every entry.
 - [Giving far servers at most three slots: not built](far-servers.md)
 - [One small save, by each way in](ways-in.md)
 - [One sync for each round, and the log on flash](one-sync-a-round.md)
+- [The device's part in the slowest saves](device-side-of-a-save.md)
 
 ## Busy files
 
@@ -94,6 +95,7 @@ The sections below list every entry.
 - [Sending a large save once](sending-a-large-save-once.md)
 - [Repeating an interrupted upload](resuming.md)
 - [What a small file costs to send](small-files.md)
+- [A device that is short of processor time](busy-device.md)
 
 ## Processor time
 
@@ -105,6 +107,7 @@ The sections below list every entry.
 - [A small read: the device's time, and whom it asks for chunks](read-path.md)
 - [The processor time of a small save, with two rounds](processor-time.md)
 - [Trials on every packet that were not kept](packets-and-wake-ups.md)
+- [Why a small command takes 250 ms, and what would shorten it](command-start.md)
 
 ## The network
 
@@ -143,6 +146,7 @@ The sections below list every entry.
 - [A group's decisions as one pure function](pure-duty.md)
 - [Replacing the holders that block a save](roll-calls.md)
 - [Stand-ins that adopt nothing, and holders that return at once](unpaid-debts.md)
+- [Taking no slowness for failure](slowness-is-not-failure.md)
 
 ## Repair
 
@@ -153,6 +157,7 @@ The sections below list every entry.
 - [Rebuilding a file once for all its missing shares](rebuilding-once.md)
 - [Audits among fellow holders](audits-among-holders.md)
 - [A server without shares passes audits by fetching from its fellows](borrowed-proofs.md)
+- [What repair and history do in a storm](repair-in-a-storm.md)
 
 ## Scale and overload
 
@@ -194,6 +199,7 @@ The sections below list every entry.
 - [`unshare` seals its tree instead of searching it](sealed-unsharing.md)
 - [Links that lead out of a tree that is being unshared](links-out-of-an-unshared-tree.md)
 - [What leaves a share is copied, under one verdict](no-key-leaves-a-share.md)
+- [Untying the directory code, without changing what is stored](untying-directories.md)
 
 ## The trash
 
