@@ -67,3 +67,64 @@ comparisons asked for it 300 times a second.
 
 ## Where the time goes
 
+These are single runs on a quiet 32-core machine, with RAM disks, no network delay and the profile on. Eleven of 30 servers
+are stopped for 10 s, and then killed and started. *Before* is the morning's code, and *after* has the kept digests, the
+quicker start, and the first versions of unpaid debts, roll calls and history's running sums. Every answer was checked,
+and none was wrong. Each cell has the saves that failed, and those that failed or took over 2 s, of about 900.
+
+| Phase, of 10 s | Before, 14 cores | After, 14 cores | After, 6 cores | Witnesses of 320: before; after; at 6 cores |
+|---|---|---|---|---|
+| Calm | 2, 309 | 0, 0 | 0, 0 | 301; 320; 320 |
+| Dark | 235, 734 | 0, 137 | 442, 801 | 200; 202; 197 |
+| Back | 710, 936 | 0, 56 | 673, 889 | 176; 204; 187 |
+| 10 s later | 440, 903 | 0, 8 | 634, 930 | 185; 265; 194 |
+| 20 s | 167, 913 | 0, 0 | 616, 881 | 188; 303; 188 |
+| 30 s | 40, 540 | 0, 0 | 500, 920 | 192; 316; 212 |
+| 40 s | 0, 94 | 0, 0 | 416, 836 | 190; 320; 241 |
+| 50 s | 0, 114 | 0, 0 | 203, 771 | 187; 319; 256 |
+| Failed in all | 1,594 | **0** | **3,484** | |
+
+On six cores, the code before never finished starting. After, on 14 cores, a save's median and slowest 1% were 11 and 44 ms
+in the calm, 222 and 6,433 in the dark, 364 and 3,623 on the return, and 79 and 673 from 20 s later. About half of the 120
+lost votes were back 15 s after the return, 90% after 30 s, and the last after 45 s. The last were last because slots
+return a few at a time, while repair and history fill the processors.
+
+The servers were computing, not waiting: all 14 cores were nearly busy from the cut until 30 s after the return. These are
+their core-seconds in the 70 s from the cut. A dash is too little to have been among the largest.
+
+| Work | Before, 14 cores | After, 14 cores | After, 6 cores |
+|---|---|---|---|
+| Comparing, with the scans that others ask for | 170 | 60 | 30 |
+| Ledgers | Over 64 | – | – |
+| History | 161 | Over 169 | 37 |
+| Repair | Over 98 | 99 | 42 |
+| Adoption | 67 | Over 24 | – |
+| Views | 62 | 80 | 70 |
+| The network | 166 | 187 | 126 |
+| Saves | 43 | 71 | 31 |
+| All | 901 | 784 | 388 |
+
+History and repair take whatever is free, so their figures after are mostly work that got done, and no longer scans.
+
+## The limit, and what stands in the way
+
+The calm takes 2.9 cores, or about 200 core-seconds in those 70 s. The storm must add about 220 changes of holder, each
+with 500 signatures checked (7 core-seconds in all), and eleven starts (33). So about 240 would do, and 420 are there on six
+cores. We used 784, or 3.3 times the limit.
+
+**The target of no failed save on 0.2 of a core for each server is missed.** At six cores the calm already takes half. In
+the 70 s, devices sent 107,000 polls and servers 75,000, where members' saves were 21,000 writes. Every operation that
+lacks ten witnesses needs a poll, and a request costs about 160 microseconds before any work is done, a quarter of that in
+the kernel. Repair and history also went on while saves failed. Later changes put those off and poll less, and the table
+does not show them. What is left has no single large part: signatures are 6% and sending 4%, and no other function has 3%.
+
+Not measured: the real size on hard disks, and on 1,000 servers. `--hard-disks` was run only with 20,000 shares.
+Adopting a whole group after two minutes still costs about 0.6 ms a file, and a holder's hourly review beside a stand-in
+without shares still lists every file.
+
+## Not kept: a slow start for repair
+
+When servers stop being late, all their put-off repair starts at one moment, and makes them late again.
+[A patch](patches/slow-start-of-repair.patch) doubles its rate every 8 s instead. With 20,000 shares on a busy machine, saves
+that took over 2 s in the second ten seconds after the return fell from 139 to none. But the dark phase, which the patch
+cannot touch, also improved from 326 to 124, so one pair of runs shows nothing. It needs a quiet machine.
