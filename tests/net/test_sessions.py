@@ -34,6 +34,18 @@ async def test_a_first_request_takes_one_round_trip(wire, length, reply_length):
     assert wire.sent["dials"] == 0
 
 
+@wired()
+async def test_a_session_outlasts_a_request_that_overtakes_its_opening_and_a_welcome_that_overtakes_the_answer(wire):
+    def meddle(data, deliver):
+        delay_s = {packets.OPENING: 0.002, packets.UNKNOWN: 0.004}.get(data[0], 0)
+        asyncio.get_running_loop().call_later(delay_s, deliver, data)
+
+    wire.meddle = meddle
+    (link,) = wire.device()
+    await ask(wire, link, 200)
+    assert wire.sent["sessions"] == 1
+
+
 @wired(seeds=range(30), servers=2, loss=0.05)
 async def test_any_lengths_survive_loss_copies_delays_and_damage(wire):
     rng, loop = wire.random, asyncio.get_running_loop()
