@@ -533,6 +533,16 @@ async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_file_h
     assert not await ledger.pay("shop:1")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a move does not read the files of a whole tree")
+@simulated(converges=False)
+async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_whole_directory_has_left(world):
+    ledger = await in_directories(world)
+    await ledger.pay("till:1", ledger.till.grid.file((await ledger.open()).cap))
+    await renew_directories(ledger, "shop/logs old")
+    with pytest.raises(ConflictError):
+        await ledger.pay("till:1")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a cap and a path name different files by then")
 @simulated(converges=False)
 async def test_a_first_edit_by_cap_is_not_applied_again_by_path_if_its_file_had_left_before_it_arrived(world):

@@ -144,6 +144,18 @@ async def test_a_log_that_could_be_played_twice_goes_before_its_database_is_save
     assert seen == [old] and (root / "d.db").open().read() == (a / "d.db").read_bytes()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a log must go first, or it could be played twice")
+async def test_an_older_duckdbs_synced_log_stays_if_its_database_cannot_be_sent(a, on_grid, upgraded, monkeypatch):
+    def fail(*_):
+        raise UnavailableError("the line is cut")
+
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    monkeypatch.setattr("tenfold.frontends.sync.acting.steps.names_its_checkpoint", lambda start: False)
+    monkeypatch.setattr(Steps, "_sending", fail)
+    await a.once_in_process()
+    assert "d.db.wal" in on_grid()
+
+
 def test_it_is_not_deleted_from_under_a_program_that_has_replayed_it(a, b, upgraded):
     query(b / "d.db", "FROM t"), b.once(code=None)
     with duckdb.connect(a / "d.db"):
