@@ -18,8 +18,9 @@ from tenfold.protocol.membership.quotas import SECTION
 from tenfold.protocol.membership.roster import Identity
 from tests.keepers.test_approvals import guarded
 from tests.simulation.world import simulated
-from tests.versions.helpers import contents, later, settled
+from tests.versions.helpers import contents, later, settled, shelved
 from tests.versions.holding import held, limit, reviewed
+from tests.versions.test_keeping import publish
 
 ANN, BEN = b"a" * 32, b"b" * 32
 
@@ -132,3 +133,24 @@ async def test_a_lower_quota_binds_history_once_the_versions_from_before_it_have
     assert quotas() == {1000}
     await later(world, 1, reviewed=False)
     assert quotas() == {1}
+
+
+@simulated(servers=40, group_bits=0, packets=True, converges=False)
+async def test_a_thief_of_the_keepers_key_erases_no_history_by_making_one_disk_huge(world):
+    """Servers judge the whole grid by a sample, which they weigh by the roster's disks."""
+
+    async def script(grid):
+        file = await grid.create(texts[0])
+        for text in texts[1:]:
+            await file.replace(text)
+        await settled()
+        holders = world.holders(file)
+        servers = (replace(one, capacity_bytes=1 << (62 if one.key == holders[0].key else 20)) for one in before)
+        await publish(world, grid, servers=tuple(servers))
+        await reviewed(world)
+        await later(world, 0)
+        return [await shelved(server, file) for server in holders]
+
+    (device, _), texts = await guarded(world), [world.random.randbytes(50_000) for _ in range(4)]
+    before = world.roster.servers
+    assert await device.run(script(device.grid)) == [3] * 10

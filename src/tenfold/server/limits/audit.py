@@ -103,12 +103,17 @@ class Audits:
             self._running.start(member, self._audit(member, growth, limit, new))
 
     async def estimate(self, member: bytes) -> float:
-        """From the sample alone, and so too low on a large grid."""
-        return self._usage(member) / TOTAL_SHARES + (await self._sampled(member, {}))[0]
+        """From the sample alone, and so too low on a large grid.
 
-    async def _sampled(self, member: bytes, less: dict[bytes, int]) -> tuple[float, float]:
+        Earlier versions give way by this, and a thief of the keeper's key can make any disk look huge. So the servers
+        outside the sample count for no more each than those in it.
+        """
+        sample, others = self._current_sample(), len(self._roster().placement.servers) - 1
+        sample = sample._replace(scale=min(sample.scale, others / len(sample.keys)))
+        return self._usage(member) / TOTAL_SHARES + (await self._sampled(member, sample, {}))[0]
+
+    async def _sampled(self, member: bytes, sample: Sample, less: dict[bytes, int]) -> tuple[float, float]:
         """What the others surely have, and what they have if the sample is taken at its word."""
-        sample = self._current_sample()
         reports, scale = await self._reports(member, sample.keys, less), max(1.0, sample.scale / ALLOWANCE_FOR_CHANCE)
         return grid_total(reports, scale), sample.scale * sum(reports) / TOTAL_SHARES
 
@@ -132,7 +137,7 @@ class Audits:
     async def _audit(self, member: bytes, growth: int, limit: int, new: bytes) -> None:
         """If a `new` file waits for this, what other holders have taken of it is part of the growth already."""
         less = await unsaved_charges(self._peers, new) if new else {}
-        own, (used, likely) = self._usage(member), await self._sampled(member, less)
+        own, (used, likely) = self._usage(member), await self._sampled(member, self._current_sample(), less)
         others = [server.key for server in self._roster().placement.servers if server.key != self._peers.key]
         here, last, is_full = own / TOTAL_SHARES + growth, self._findings.get(member), False
         if len(others) > SAMPLE and here + used <= limit and here + likely >= NEAR * limit:
