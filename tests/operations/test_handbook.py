@@ -3,18 +3,32 @@
 import contextlib
 import os
 import re
-import shutil
 import signal
 import subprocess
 from pathlib import Path
 
-from tests.live_grid import LiveGrid, new_user, own_loopback, tenfold
+from tests.live_grid import new_user, own_loopback
 
 DOCS = Path(__file__).parents[2] / "docs"
+FOUNDING = """
+(echo name,address,disk; for n in {30..40}; do echo s$n,127.0.0.1:73$n,2 TB; done) > servers.csv
+tenfold coop found servers.csv
+cp cooperative/invitations/s30.txt invitation.txt
+"""
+TEN_OTHERS = """
+for n in {31..40}; do
+  tenfold server join cooperative/invitations/s$n.txt --dir s$n --data d$n
+  tenfold server run --dir s$n 2>/dev/null &
+done
+for n in {31..40}; do tenfold server status --dir s$n --wait; done
+"""
 
 
-def follow(page, tmp_path):
-    script = "\n".join(re.findall(r"^```sh\n(.*?)^```", (DOCS / page).read_text(), re.DOTALL | re.MULTILINE))
+def commands(page):
+    return "\n".join(re.findall(r"^```sh\n(.*?)^```", (DOCS / page).read_text(), re.DOTALL | re.MULTILINE))
+
+
+def follow(script, tmp_path):
     # The one change: a loopback address of this process's own, so that the fixed ports are free.
     script = script.replace("127.0.0.1", own_loopback())
     with (tmp_path / "output").open("w") as output:
@@ -37,18 +51,15 @@ def follow(page, tmp_path):
 
 
 def test_a_volunteer_joins_and_leaves_by_the_guide(tmp_path):
-    with LiveGrid(tmp_path / "grid") as grid:
-        keeper = grid.folder / "cooperative"
-        tenfold("coop", "admit", "barn", "--address", f"{own_loopback()}:7330", "--disk", "2 TB", "--dir", keeper)
-        shutil.copy(keeper / "invitations/barn.txt", tmp_path / "invitation.txt")
-        said = follow("volunteers.md", tmp_path)
+    script = commands("volunteers.md").replace("server.log &\n", f"server.log &{TEN_OTHERS}")
+    said = follow(FOUNDING + script, tmp_path)
     assert "other servers reach it" in said
     assert "tenfold_ready 1.0" in said
     assert "Every share is handed over" in said
 
 
 def test_the_keepers_guide_rehearses_a_whole_cooperative(tmp_path):
-    said = follow("keeper.md", tmp_path)
+    said = follow(commands("keeper.md"), tmp_path)
     assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad <\S+> +30 GB.*\nJun Ito <jun\S+> +15 GB *\n", said)
     assert re.search(r"Jun Ito <ito\S+> +15 GB +revoked\nSam +15 GB +revoked", said)
     assert re.search(r"80 GB.*\nAmal Haddad <\S+> +45 GB *\nJun Ito <jun\S+> +20 GB *\n.*revoked\nSam +20 GB *\n", said)
