@@ -71,6 +71,22 @@ No operation failed and no answer was wrong. Seven of the twelve runs delivered 
 Only the last step is clearly beyond the noise at the p99 and in the share, though the median fell at every step on every seed.
 I had expected more of the notes. But on servers with flash the second sync took only 1 ms, and on the others the seek to the key folder stays.
 
+## Thirty servers, on a starved host
+
+The same command with `--servers 30`, for 0.7.0 and for `3bbd017c`, which also has the devices' changes. The two ran side by side on sixteen cores each.
+**All six runs were starved:** the host withheld 43, 127 and 30 processor seconds, against 2 to 7 above. No operation failed and no answer was wrong.
+
+| Seed | 0.7.0: ms | Floors | Over 350 ms | `3bbd017c`: ms | Floors | Over 350 ms |
+|---|---|---|---|---|---|---|
+| 41 | 241 / 878 | 2.81 / 6.80 | 17.9% | 238 / 716 | 2.74 / 5.43 | 16.8% |
+| 42 | 274 / 1,017 | 2.90 / 9.10 | 32.7% | 283 / 1,256 | 2.96 / 11.36 | 36.5% |
+| 43 | 280 / 626 | 2.70 / 4.70 | 18.8% | 251 / 630 | 2.45 / 4.79 | 16.6% |
+| Pooled | 262 / 912 | 3.01 / 6.98 | 23.6% | 257 / 1,051 | 2.90 / 8.08 | 24.0% |
+
+**These runs miss the targets of 2.5 / 3.0 floors and half of 0.7.0's slow saves, and show no gain in the wait.** The hard disks were 48 to 55% busy, against 62 to 68%. Reads' p99 was worse on every seed: 4.12 floors against 2.58, pooled.
+Starvation may not be the whole cause, and two guesses are untested. A log on flash is synced on the event loop, which then stands still whenever that disk stalls.
+And servers that are late now tell devices to hold back: 52% of the slowest saves had queued on their device, against 34%. The next step is this run on a quiet host, with `log = data` as a third build.
+
 ## Processor time
 
 Ten servers of each build took the same saves at the same time, on a loaded machine with a virtual disk. These are a server's µs for a save, in each run.
