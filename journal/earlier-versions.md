@@ -89,3 +89,20 @@ In the simulator's day (`bench.rounds --seconds 180`, one seed, processors takin
 For saves at a known place the p99 went from 389 to 446, and for changes to directories from 495 to 364, so one seed settles little.
 
 Not measured: real hard disks. Putting a chunk away reads it, so a scattered edit costs each holder a seek or two in the background, which it did not before.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- A time in any other form than the manual's is refused. `history` of a path lists the versions of every file that has had it.
+- History keeps nothing that has given way in a trash, unless it still had its name a day before.
+- A version with several authors comes from quick edits in turn, or from combined appends. The saver's device has checked the others' signatures, and only its own is kept.
+- A file from before history stays without it if part of it is lost, and after appends, small edits, and saves by 0.6.0.
+- A restore changes the hard links of the files under its path too. A share's new cap keeps its name if the old one has been taken back, or was only for reading.
+- What comes back from a shared directory gets new caps if it is to show anything that it did not show there. So does a file over which one was moved that has caps of its own, and such a restore is refused by cap or link.
+- `skip` is for what has been deleted for good or unshared since, and for a log that may not fit its database. A log comes back only if both are of that very time. `cp` and `mv` take a log along only after its database.
+- At a full quota, nothing that a restore brings back gives way to it.
+- An erasure includes the versions of files that had the name before a save by renaming. A former holder that is still handing its share over frees them at once too, or within an hour if the holders cannot reach it.
+- A read cap opens no removed text because servers forget a part of each kept chunk's key, its opener. A version from before history has no openers, so servers send it, and all else that is only held, only to other servers and to a device that signs with the write cap.
+- A name's history has the keys of a hard link that it has parted from, so `--forget-moved` erases those versions too. Behind a link it erases only in the member's own directories. The check for such keys walks the tree and its history, and a mount answers `EXDEV` where it fails.
+- Holders run out of room at different versions, so those at the margin can have fewer than ten shares.

@@ -108,3 +108,17 @@ never replaced, renamed or deleted. To get the grid's version, close its program
 ## A directory in doubt that is renamed
 
 A member who was asked whether a directory is the shared one of its name, and who renamed theirs, moved the colleague's files along on the grid. They had been fetched into it meanwhile. Fetching nothing while the question is open is not enough: a file that both sides had, with equal contents, may be recorded before there is anything to ask. So a directory that leaves the folder while in doubt is also forgotten, with all under it. The grid's is then fetched, and the renamed one is sent as new.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- A save that the quota has refused is tried again sooner once any folder of the device has deleted something.
+- Equal contents are no conflict. A file that changes while it is read is read again. What someone moves out of the directory is removed from the folder, and never touched in its new place.
+- In a folder that was copied or restored, what this device had just sent to the trash comes back from there, with its caps.
+- Once a fifth of the folder has gone, deletions wait until no more go for 30 s. A slower emptying is undone when the last file goes. A save with an earlier content, as after `git checkout`, also copies what it replaces to the trash.
+- The bin takes a file if the grid does not answer. It takes no empty file, symlink or skipped file, and no version that is the start of the new one.
+- An SQLite database is sent from a copy if commits come fast. A directory with several names in the folder is synced under only one.
+- A restore from a colleague's trash ends the warning about their deleted directory. A shared directory is also in doubt if it has taken another's name on the grid.
+- A line that someone else removes from a list still holds on this device, until something that it names is released. A copy of a left-out file is kept out if its first 16 KiB are unchanged.
+- The built-in list also has `.#*`, `#*#`, `.~*`, Tenfold's unfinished downloads, and rsync's of a left-out file.

@@ -115,3 +115,20 @@ The simulator does not count processor time, and we have not timed real servers.
 
 `83fd7d9a` and `37e2f71e` ran in turn, three times each. The second has holds, and also the other rules of this release. In the field, on 15 servers with one hung, a save's median / p99 were 220 / 401, 219 / 381 and 222 / 396 ms before,
 and 218 / 395, 223 / 398 and 224 / 400 after. On loopback they were 6.4 / 9.0, 7.0 / 9.3 and 5.9 / 8.6 before, and 6.8 / 9.6, 6.8 / 9.7 and 7.8 / 10.1 after. No run spanned a midnight, so none put a version on hold.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- A holder frees a copy only on the day (UTC) on which it came, and holds any other for eight days after it is replaced or deleted. So for seven days after a thief's first write, there is a held midnight at most 26 hours before it.
+- A save that was unconfirmed at midnight is held too, since a holder may only have missed the notice.
+- Days go by each holder's clock. From 23:00 to 01:00 the day that the writer signed chooses between the two, so that all holders hold the same version of a busy file. A device signs the day of its holders' median time, so its own clock does not matter, and a false day moves midnight by an hour at most.
+- A holder whose clock is over 20 minutes out counts as one of the three liars. A wrong clock can weaken a hold, but makes no read old.
+- At a midnight of the last eight days, the holders' word alone decides which version a file had, so no false date can change the answer.
+- An alias is looked up even in a list that `rekey` has replaced since. A restore goes into the alias's present directory if that is the old one, what `unshare` has made of it, or one that is the member's alone.
+- A file's guarded version is the first that was replaced within 24 hours and is not held. It counts against the ceiling only as far as it is larger than the file's holds, and small edits and restores are not refused for it. `--forget` or a deletion erases it.
+- If deleting trash would free quota but no room under the ceiling, only today's files give way.
+- History gives way on a disk that has only its last fifth left. Holds stay, also if repair needs the room, so a full disk refuses overwrites.
+- A member who takes a file over, as from one who was revoked, needs room for its holds too.
+- On more than ten servers the ceiling is audited as quotas are, so a quick burst can pass it. A member who has changed at most a sixteenth of the quota's worth of files on each of the last nine days may pass it by about a tenth of the quota.
+- `held_has_jumped` is true if what is newly held is over half of all that is held, over a quarter of what is used, and over 100 kB.

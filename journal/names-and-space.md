@@ -125,3 +125,16 @@ If the maker of an empty file or a directory fails, it sets the entry's `until_s
 
 An error that says "not applied" (exit codes 2, 3 and 4) means that no name has changed. A `cp -r` that is refused midway, as for its quota, says instead that some files were copied. A failure after the bold step,
 or part of the way through a tree, is reported as "outcome unknown", and the command can be repeated.
+
+## Finer rules of the commands, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- A cap may be given in either case, quoted, or broken over lines. `cap` works offline for a bare cap.
+- `ls -l` and `ls -r` name what they cannot read and then fail, unless that is a link to something deleted. `mv` refuses two hard links of one file.
+- If an interrupted `cp` had made TARGET, its repeat on the same device goes on there, and does not copy into `TARGET/SOURCE`. A new local file obeys the umask.
+- If a copy has different contents for two hard links of one file, the first name keeps the file and the second gets a new one. A source that is also a target is replaced only once it has been copied. A file that someone has moved out of the target meanwhile is left alone.
+- In a copy, a symlink does not replace the file that it leads to. Any other file on the grid that it replaces goes to the trash.
+- `tidy` also mends what 0.3.0's moves left, and prints the read cap of a trash that no path leads to.
+- `check -r` leaves out a file that is deleted meanwhile. `revive` first reads each file whole, and `-r` names a link to a deleted file and passes over it.
+- A second `rekey --unshare` names a tree that has hard links, has gained files since, or from which anything has been shared or moved to a share and back. It also names newer aliases and links while anything that it had named is still open.
