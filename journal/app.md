@@ -43,3 +43,12 @@ The lists of the trash and of shares walk the tree, 7.4 s for 1,000 directories.
 - Showing the folder's own messages seemed enough. Two of them leave a member with no terminal stuck: a deleted folder wants a hidden directory made, and a directory in doubt wants `--release`.
   The benchmark ran into the second, and waited for ever. Both now have a button.
 - The wheels' tests showed that no folder could start under Wine, which shows the host's `/proc` to a Python without `os.major`.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- `Host` must be the app's own, and so must `Origin`, which every change needs. Names are escaped, only the app's own script runs, and requests are not logged.
+- An old page does not act on something else that has taken the name. If a directory has changed since the preview of *Go back in time*, a new preview is shown.
+- The app takes up a new key with no restart. If the invitation has been used on another computer, even at the same moment, every page leads to a warning.
+- Trash and Sharing show their last list while they read the tree. Something stays under Sharing until *Stop sharing* has wholly ended.

@@ -108,3 +108,30 @@ machine. The 290 MB that are sent need 116 s of the line by themselves, so four 
 The guess was that round trips were nearly all of it. But a third of the bytes are not content: a save of a directory is a whole
 4 KiB page, coded ten ways, or 21 kB. Believing a path for a second, as the mount does, would take away two more round trips. It was
 not built: a `PUT` could then land in a directory that another device had just moved away.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+The API:
+
+- `watch` and `follow` give only versions that are known to stay. If a writer dies before that is known, its save comes with the next one. `follow` does not notice an earlier change in a whole save by a release before 0.7.0.
+- A `splice` stops at the file's end, and past the end it is a `write`. What an edit's function raises on an outdated version is dropped. Calls that it starts together take effect in order.
+- While servers are slow, `drain` also waits until the first edit has started. `Stat.conflicts` counts up to 16, and stays above zero with more.
+- An edit numbered 1 is refused if the name has passed to another file while this one lives on as a hard link, if the file or a directory on its path has moved, or if the name's former file has counted NAME. In the last case the file that `create` returned works too.
+
+fsspec:
+
+- A file in mode `r` has the version of its opening, or of an `fs.size` before its first use. A query can fail needlessly, once, if the program last read only the file's schema and it has changed since.
+- A file that is closed while any new exception is being handled is not saved, and `close` raises that exception again.
+- `mv` merges a directory into one of the same name, and refuses a place that the same call moves. `rm` of a bare cap, and a mapper's `clear`, empty the directory into its trash.
+- `get` refuses to write through a symlink under its folder, and nothing reads through one on the grid. `put` keeps a symlink to a directory, unless it is the source itself, and fails on one that leads nowhere.
+- DuckDB replaces `tenfold://home:x` by way of `tenfold://tmp_home:x`. That address therefore means `home:tmp_x`, unless there is an alias `tmp_home`.
+- A call of `fsspec.generic` that is a program's first use of the grid cannot be cancelled, which is why it may change nothing. Its `rsync` raises if it fails to copy a file.
+
+WebDAV:
+
+- `If-Range` with a date gets the whole file. A file that another device makes under a name during a `PUT` gets the upload as its next version.
+- What a `MOVE` has sent to the trash is put back if the rename fails. While a `COPY` runs, what replaces another kind of entry is named `being copied …`. A file with other hard links is replaced, and those keep their content.
+- `DELETE` gets 409 for 5 s if the client has just found the same file under the other Unicode form of its path, which rclone would take for a copy. In a linked directory it also removes an old file whose name one of this process's has taken.
+- A lock's holder has read the file again after a whole `GET` with the lock's token, or from the same address, user name and `User-Agent`. One that is broken off does not count, unless the connection's buffers had taken all of it. The locks rest on WsgiDAV 4.5.

@@ -123,3 +123,19 @@ That is about 0.2 ms for each MiB, which shows most where almost nothing is sent
 WsgiDAV's defaults could lose a file in five ways, each now a test. It takes an upload that was cut short for a whole one. It creates
 the file before the body arrives, and checks `If-Match` only then. It deletes a destination before moving, even one that contains the
 source. And it cuts a destination's name at `?` or `;`, so that another file is overwritten.
+
+## Finer rules, as of 0.8.0
+
+The manual leaves these out, since a user need not know them.
+
+- A file that was replaced, or was removed while new and empty, is freed a moment later. What programs on this mount still write to it goes with it when they close it. If the mount is killed first, the next device to use that directory frees it.
+- "File exists" is also the answer to renaming a file over the other Unicode form of its name, and to removing a file that a program did not make and has reached by both forms, or whose directory it has just listed by the other. Two separate programs may each use their own form.
+- A link `share` leads to `.linked-share`, which no listing shows.
+- While a program writes to a file or locks it under one name, a descriptor of another shows that name's mode and time, and setting them changes both.
+- A follower's own device's appends are saved before it sees them, so in an outage reading them fails with `EIO`. `fstat` shows the version that is open.
+- After another device has moved an open file to another directory, `fchmod` and `futimens` search the mount for it. They fail with `ESTALE` if it has left the mount, or gone into a linked directory.
+- Readers that have the writers' version open share their content, except that those who came first must all have used one name. If nobody has locked the file, its readers and those who have mapped it keep their version when another device saves, and the writers beside them stay on it and can only append.
+- From Linux 6.6 a reader without a lock keeps its version if it came after a program that locks, and the file has not shrunk. `sendfile` and mappings get the new version or an error, so `close` fails unless `read` has reached the end since.
+- An older descriptor for reading and writing that has never locked gets `ESTALE` if it reads or seeks to the end, unless it appends. One that has kept its version cannot read while its process holds an `fcntl` lock.
+- No conflict is kept if the programs that have not locked since the other device's save were certainly idle. Processes that share a descriptor count as one program when one of them locks it. With no room for the copy, the save fails with `EDQUOT`.
+- With a read cap, a shared `fcntl` lock waits for another device's lock, unless the file is an SQLite or DuckDB database. SQLite may lock an empty file.
