@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -56,7 +57,7 @@ class Caller(asyncio.Transport):
 @pytest.fixture
 async def listener():
     host = Host()
-    connections = Connections(host, None, SERVER.key, lambda: NAMED, None, None, None)
+    connections = Connections(host, SimpleNamespace(when_durable=None), SERVER.key, lambda: NAMED, None, None, None)
     with contextlib.closing(Listener(SERVER, connections.accept, host.uplink, unfinished_bytes=2 << 20)) as opened:
         yield opened
 

@@ -57,6 +57,7 @@ async def test_a_former_holder_that_goes_into_debt_still_denies_what_it_never_ha
     stand_ins = world.holders(file)[6:]
     assert (await history_on(stand_ins[0], file, holders[0])).past is Past.LOST
     joins.times_s = ()
+    await world.until(lambda: not any(seat_of(server, file).debt for server in stand_ins), 1200)
     world.calm()
     await world.until(lambda: world.holders(file) == holders, 600)
     await asyncio.sleep(15)
