@@ -28,6 +28,7 @@ from tests.operations.test_cooperative import Member
                 "decide",
                 "own_header",
                 "point",
+                "save_for_sibling",
                 "verdict",
             },
         ),
