@@ -8,3 +8,5 @@
 **Fix.** Listing the versions takes seven holders. Once they have answered, the list is read again, and is moved as usual if that works.
 
 **Left.** A second outage between those two steps still looks like a thief's work. Nothing tells the two apart, and each other device then has to take caps back too.
+
+A device could go over as soon as it finds the new list. But it would then also go over in the middle of a move, and never finish one that was cut off. So this stays a known issue, with a strict `xfail`.

@@ -1,5 +1,6 @@
 """Known issues of the rules that no key leaves a share, and that no save lands in a trash."""
 
+import itertools
 from contextlib import suppress
 
 import pytest
@@ -66,6 +67,23 @@ async def test_a_colleagues_upload_fails_if_its_place_in_a_share_is_removed_mean
         await (grid.file(found).replace(b"late") if name == "d/f" else (grid.path(found) / "new").put(b"late"))
         await grid.chores.close()
         assert (await home.files()).get(f"team/{name}") == "late"
+
+
+@known("a removal takes the name first, and posts its notices afterwards")
+@pytest.mark.parametrize("removal", ["rm d/f", "rm-r d"])
+async def test_a_file_takes_no_save_in_the_trash_after_a_killed_removal(removal):
+    for steps in itertools.count():
+        home = await Household.make("mkdir d", "put d/f first", seed=steps)
+        file = await home.path(sam := home.session(member="sam"), "d/f").open()
+        await home.run(removal, remover := home.session(steps=steps))
+        reader = home.session().path(home.top.read_cap())  # It cannot finish the removal.
+        is_named = ("d", "f") in [path.names async for path, _ in reader.walk()]
+        with suppress(RefusedError):
+            await file.replace(b"late")
+        await sam.chores.close()
+        assert await home.shown(file.cap) == ("late" if is_named else "first")
+        if remover.steps >= 0:
+            break
 
 
 async def test_a_share_takes_no_save_in_the_trash_after_a_killed_restore():

@@ -3,28 +3,37 @@
 import shutil
 import sys
 
+import pytest
+
 from tests.live_grid import tenfold
 from tests.operations.test_cooperative import Member, coop, publish
 
-FIRST_LISTING_FAILS = """
+LISTINGS_FAIL = """
 from tenfold.client.directory.directory import Directory
 from tenfold.errors import UnavailableError
 
-async def fail_once(directory, entries=Directory.entries):
-    Directory.entries = entries
+async def fail(directory, entries=Directory.entries, failed=[]):
+    failed.append(directory)
+    if len(failed) == {outages}:
+        Directory.entries = entries
     raise UnavailableError("too few servers answered")
 
-Directory.entries = fail_once
+Directory.entries = fail
 import tenfold.__main__
 """
+TWICE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a second outage looks like a thief's work")
 
 
-def test_other_devices_follow_the_aliases_although_rekey_could_not_read_them_at_first(make_grid, tmp_path):
+@pytest.mark.parametrize("outages", [1, pytest.param(2, marks=TWICE)])
+def test_other_devices_follow_the_aliases_although_rekey_could_not_read_them_at_first(make_grid, tmp_path, outages):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("put", "-", "home:paper", stdin=b"text")
     desktop = shutil.copytree(zoe.home, tmp_path / "desktop")
     code = coop(grid, "rekey", "zoe").text
     publish(grid)
-    zoe("rekey", code, "--unshare", program=[sys.executable, "-c", FIRST_LISTING_FAILS])
+    zoe("rekey", code, "--unshare", program=[sys.executable, "-c", LISTINGS_FAIL.format(outages=outages)])
     tenfold("rekey", code, "--no-unshare", "--home", desktop)
-    assert tenfold("get", "home:paper", "--home", desktop).text == "text"
+    got = tenfold("get", "home:paper", "--home", desktop, code=None)
+    if b"deleted" in got.stderr:  # Not an assertion, so that no other fault is an expected failure.
+        pytest.fail("the desktop has stayed on the old list")
+    assert (got.returncode, got.text) == (0, "text")

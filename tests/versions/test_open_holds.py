@@ -65,6 +65,7 @@ async def holder_of_a_spoilt_hold(world, grid, spoil):
     "spoil",
     [
         pytest.param(partial(Thief.miscode, sections={}), id="miscoded"),
+        pytest.param(Thief.miscode, marks=known("a leaver waits for records that nobody can serve"), id="unservable"),
         pytest.param(Thief.build_on_what_nobody_has, marks=known("a leaver waits until its successor has every chunk")),
     ],
 )
