@@ -25,6 +25,7 @@ ENDINGS = [
     ["put d/new new", "mv-f d/new d/f"],
     ["put new new", "mv-f new d/f"],
     ["unshare d/f copy"],
+    ["unshare d copy"],
     ["final d/f"],
     ["final d"],
     ["rm d/f", "empty d"],
@@ -195,8 +196,10 @@ async def test_the_register_forgets_names_that_have_left_the_trash():
     await check_restored(home)
 
 
-async def test_one_in_an_unshared_tree_outlasts_the_new_file_too():
-    home = await Household.make(*INSIDE, "unshare d", "rm d/f", "restore d/h")
+@pytest.mark.parametrize("ending", ["rm d/f", "final d/f"])
+@pytest.mark.parametrize("first", [[*INSIDE, "unshare d"], [*REMOVED, "ln d/f d/h", "rm d/h", "unshare d copy"]])
+async def test_one_in_an_unshared_tree_outlasts_the_new_file_too(first, ending):
+    home = await Household.make(*first, ending, "restore d/h")
     assert await home.files() == {"d/h": OLD}
 
 
@@ -235,11 +238,12 @@ async def test_nothing_is_copied_while_the_file_lives():
     assert not holding(home)
 
 
-async def test_the_restored_file_has_a_key_that_the_other_names_writers_cannot_work_out():
-    home = await Household.make(*REMOVED, "final d")
+@pytest.mark.parametrize(("ending", "files"), [("final d", 1), ("unshare d copy", 2)])
+async def test_the_restored_file_has_a_key_that_the_other_names_writers_cannot_work_out(ending, files):
+    home = await Household.make(*REMOVED, ending)
     before = holding(home)
     await home.do("restore e/g")
-    assert (await home.cap("e/g")).index not in before and len(holding(home)) == 1
+    assert (await home.cap("e/g")).index not in before and len(holding(home)) == files
 
 
 async def test_the_copy_expires_with_its_entry():
@@ -310,7 +314,7 @@ class TestAFullQuota:
         await home.do("restore e/g")
         assert (await home.files())["e/g"] == await home.shown(cap) == content
 
-    @each_ending
+    @pytest.mark.parametrize("ending", [one for one in ENDINGS if one != ["unshare d copy"]], ids=lambda one: one[-1])
     @pytest.mark.parametrize("member", ["ann", "sam"])
     async def test_without_room_for_a_copy_nothing_ends(self, ending, member):
         home = await Household.make(*LARGE, "rm e/g")

@@ -312,11 +312,13 @@ FAULTS = [(liars, unfenced) for liars in range(1, LIARS + 1) for unfenced in ran
 )
 def test_what_fences_show_stays_although_holders_lie_or_put_up_none(liars, unfenced):
     """Liars say that they knew it in time and have fenced it. They did neither, and take the rival's write."""
-    for in_time in range(LIARS + 1 - liars, LIARS + 1):
+    faults = liars + unfenced
+    for in_time in range(0 if faults <= LIARS else LIARS + 1 - liars, LIARS + 1):
         honest = behind_fences(("vc",) * in_time + ("cv",) * (10 - liars - in_time), 10 - liars - unfenced)
         if read((*honest, *["vcf"] * liars), overdue=True) != UNFINISHED:
             pytest.fail("it should have been shown")
         assert set(later_choices(after_the_rivals_write((*honest, *["cv"] * liars)))) == {UNFINISHED}, in_time
+        assert faults >= LIARS or not rival_can_drop((*honest, *["cv"] * liars)), in_time
 
 
 def test_ten_holders_decide_wherever_a_rivals_write_has_raced_their_fences():

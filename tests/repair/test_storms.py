@@ -175,7 +175,11 @@ async def test_a_returning_holder_makes_no_other_ask_about_the_files_that_it_has
     await asyncio.gather(*(file.replace(b"rewritten") for file in files))
     await asyncio.sleep(10)
     asked_by_others = world.hold(GetKept, GetKeptOfFiles, sources=[one for one in world.servers if one is not server])
+    no_records, requests = world.hold(Supply), Requests(world)
     server.start()
+    await asyncio.sleep(15)
+    assert requests["CompareKept"] >= 9 * 9  # The others have compared their lists while it lacked the files.
+    no_records.release()
     await all_restored(world, files)
     assert len(asked_by_others.caught) < FEW_FILES
     asked_by_others.release()

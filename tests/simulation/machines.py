@@ -4,8 +4,6 @@ import asyncio
 import functools
 import random
 
-from msgspec.structs import replace
-
 from tenfold.client.api.grid import Grid
 from tenfold.format import tree, validate
 from tenfold.format.caps import WriteCap
@@ -185,18 +183,10 @@ class SimServer(Machine):
                 note(index, state)
             return state
 
-        def as_sent(state, delta):
-            """A server gives a second attempt the records of the first, though its writer has sent them again."""
-            change, header = change_of(delta), state.find(delta.version, delta.share)
-            first = self.world.history.changes.get(change.base)
-            if first and header and delta.base not in (header.parent, header.id) and not change.written:
-                return replace(first, base=first.base and header.parent.hex())
-            return change
-
         def recording_save(index, state, delta=None, **options):
             save(index, state, delta, **options)
             if delta:  # The first server to store a version has it from the writer.
-                self.world.history.changes.setdefault(delta.version.hex(), as_sent(state, delta))
+                self.world.history.changes.setdefault(delta.version.hex(), change_of(delta))
             note(index, state, saved=True)
 
         store.load, store.save = recording_load, recording_save
