@@ -6,7 +6,8 @@ A cap does not lead to its file's name, so the file's own header has to say that
 - `MOVED_OUT` holds the key of a verdict. The file is in the trash if that says "done". While it is open, an edit calls
   the move off, so every edit that is confirmed is also in the copy. See `directory/moves/copying_out.py`.
 
-A restore takes both off.
+A restore takes both off. A revoked member's file gets no notice, and one that it has does not count: whoever saved
+it to post or lift one would take over its cost.
 """
 
 import asyncio
@@ -19,9 +20,12 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
+from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tenfold.format.verdict import Verdict
 from tenfold.net.host import Host
+from tenfold.protocol.membership.roster import Roster
 
 if TYPE_CHECKING:
     from tenfold.client.api.file import File
@@ -33,6 +37,10 @@ _PAUSES_FOR_MOVER_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
 
 Where a round trip is very short, so are the first pauses.
 """
+
+
+def takes_no_notice(cap: Cap, header: Header, roster: Roster) -> bool:
+    return not cap.directory and owner_of(header.deed).key in roster.barred
 
 
 def moved_out_section(cap: WriteCap, verdict: WriteCap, *, lives_on: bool = False) -> bytes:

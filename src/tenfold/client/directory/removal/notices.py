@@ -220,6 +220,8 @@ async def _post(session: Session, top: Entry) -> list[Entry]:
     async def add_notice(entry: Entry, draft: Draft) -> None:
         if not draft.snapshot or is_removed(header := draft.snapshot.header):
             raise _Needless
+        if removed.takes_no_notice(entry.write_cap, header, session.peers.groups.roster):
+            raise _Needless
         needs_notice = entry.kind is Kind.DIRECTORY and entry.given  # A read cap cannot ask for the verdict.
         if not needs_notice and await removed.has_moved_out(
             entry.write_cap, header.section(Tag.MOVED_OUT), session.file
@@ -258,7 +260,9 @@ async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
     async def lift_from(cap: Cap) -> None:
         with suppress(NotFoundError, BygoneError):
             header = await session.file(cap).own_header()
-            if (notice := header.section(Tag.REMOVED)) in notices or header.section(Tag.MOVED_OUT):
+            is_void = removed.takes_no_notice(cap, header, session.peers.groups.roster)
+            notice = b"" if is_void else header.section(Tag.REMOVED)
+            if notice in notices or header.section(Tag.MOVED_OUT):
                 await _edit(session, cap, partial(_take_off, session, cap, notice if notice in notices else None))
                 were_marked.append(cap)
 

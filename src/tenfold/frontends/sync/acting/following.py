@@ -26,6 +26,7 @@ from tenfold.client.directory.trash.listing import put_back
 from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing, unfiled_item
+from tenfold.client.write.removed import takes_no_notice
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
@@ -49,9 +50,13 @@ async def _put_back(holder: Directory, item: Item) -> None:
     log.warning("%r was changed as it was deleted, so it has been put back", item.name)
 
 
-async def _header_of(grid: Grid, node: Remote) -> Header:
+def _cap_of(node: Remote) -> VerifyCap:
     """Its index is enough to ask."""
-    return await grid.file(VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)).own_header()
+    return VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)
+
+
+async def _header_of(grid: Grid, node: Remote) -> Header:
+    return await grid.file(_cap_of(node)).own_header()
 
 
 async def has_ended(grid: Grid, node: Remote) -> bool:
@@ -60,7 +65,8 @@ async def has_ended(grid: Grid, node: Remote) -> bool:
         header = await _header_of(grid, node)
     except NotFoundError:
         return True
-    return is_removed(header) or pointer.is_closed(header)
+    is_trashed = is_removed(header) and not takes_no_notice(_cap_of(node), header, grid.peers.groups.roster)
+    return is_trashed or pointer.is_closed(header)
 
 
 async def _may_be_renamed_over(grid: Grid, node: Remote) -> bool:

@@ -18,7 +18,7 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.notices import is_removed
 from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.client.read.snapshot import Stat
-from tenfold.client.write.removed import has_moved_out
+from tenfold.client.write.removed import has_moved_out, takes_no_notice
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -440,8 +440,9 @@ class RemoteTree:
     async def check_link_not_removed(self, file: Cap, header: Header) -> None:
         """A link goes on leading to its file in the owner's trash."""
         entries = filter(None, map(self.entries.get, self.tree.paths_of(identity_of(file))))
+        is_trashed = is_removed(header) and not takes_no_notice(file, header, self.grid.peers.groups.roster)
         if not all(entry.counted for entry in entries) and (
-            is_removed(header) or await has_moved_out(file, header.section(Tag.MOVED_OUT), self.grid.file)
+            is_trashed or await has_moved_out(file, header.section(Tag.MOVED_OUT), self.grid.file)
         ):
             raise RemovedError
 
