@@ -16,3 +16,8 @@ Reading the path of that save did, before any release had notices on files. `tes
 
 The price is that such a file takes saves in a trash, as all files did in 0.7.0. A save there keeps its entry from expiring.
 If its owner is reinstated after a restore, the old notice counts again until `tenfold trash restore PATH` lifts it.
+
+## One unavailable file kept a restored tree closed
+
+Notices are lifted from the bottom up, and the first failure ended that. So while one file was unavailable, nothing on a higher level of its tree took saves.
+Now only the directories above that file wait for it. Lifting theirs too was rejected: a file that was then moved out of them would stay closed, and no row would say so.

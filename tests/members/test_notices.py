@@ -7,8 +7,9 @@ import pytest
 from tenfold.client.directory.errors import InTrashError
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
-from tenfold.errors import DeletedError
+from tenfold.errors import DeletedError, OutcomeUnknownError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
+from tests.members.memory import MemoryFile
 
 TREE = "mkdir t/d", "put t/d/f first"
 REMOVALS = {"t/d/f": ["rm t/d/f"], "t": ["rm-r t"], "t/d": ["rm t/d/f", "rm t/d"]}
@@ -113,3 +114,20 @@ async def test_a_restore_of_what_has_its_name_opens_nothing_that_is_removed_mean
     async for home, error, _ in at_each_step(TREE, "restore t", lambda it: it.run("rm-r t")):
         assert error or await home.files()
         await check_notices_follow_names(home)
+
+
+async def test_a_file_that_is_out_of_reach_of_a_restore_keeps_only_the_directories_above_it_closed(monkeypatch):
+    def state(file, real=MemoryFile._state):
+        if file.cap == entries["t/d/f"].cap:
+            raise UnavailableError
+        return real(file)
+
+    home = await Household.make(*TREE, "mkdir t/e", "put t/e/g text", "put t/h text")
+    entries = await home.entries()
+    await home.do("rm-r t")
+    with monkeypatch.context() as patch:
+        patch.setattr(MemoryFile, "_state", state)
+        assert isinstance(await home.run("restore t"), OutcomeUnknownError)
+        assert [await takes_saves(home, entries[name].cap) for name in ("t/e/g", "t/e", "t/h")] == [True] * 3
+        assert not await takes_saves(home, entries["t"].cap)
+    await check_notices_follow_names(home)

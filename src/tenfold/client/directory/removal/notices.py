@@ -47,6 +47,8 @@ from tenfold.protocol.wire.features import PROTOCOL_6
 
 _PASSES = 4
 """How often a session follows a name that others keep removing and restoring. Each of those follows it too."""
+_MOST_FAILURES = 16
+"""More are taken for an outage, in which each further file would only cost another timeout."""
 
 
 class _Needless(Exception):
@@ -255,10 +257,26 @@ async def lift(session: Session, holder: Cap | None, top: Entry) -> bool:
 
 
 async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
-    """From the bottom up. So what is moved out of a directory without a notice has none either."""
+    """From the bottom up. So what is moved out of a directory without a notice has none either.
+
+    What is out of reach holds back only the directories above it. Its error is raised at the end.
+    """
+
+    @contextmanager
+    def passing_over(cap: Cap) -> Iterator[None]:
+        try:
+            with suppress(NotFoundError, BygoneError):
+                yield
+        except TenfoldError as error:
+            failures.append(error)
+            held_back.add(cap)
+            if len(failures) > _MOST_FAILURES:
+                raise
 
     async def lift_from(cap: Cap) -> None:
-        with suppress(NotFoundError, BygoneError):
+        if cap in held_back or any(entry.counted and entry.cap in held_back for entry in listed.get(cap, ())):
+            return held_back.add(cap)
+        with passing_over(cap):
             header = await session.file(cap).own_header()
             is_void = removed.takes_no_notice(cap, header, session.peers.groups.roster)
             notice = b"" if is_void else header.section(Tag.REMOVED)
@@ -267,11 +285,13 @@ async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
                 were_marked.append(cap)
 
     async def children(directory: Cap) -> list[Entry]:
-        with suppress(NotFoundError, BygoneError):
+        with passing_over(directory):
             listed[directory] = (await Table(session, directory).listing()).entries
         return listed.get(directory, [])
 
     were_marked: list[Cap] = []
+    failures: list[TenfoldError] = []
+    held_back: set[Cap] = set()
     listed: dict[Cap, list[Entry]] = {}
     levels: list[dict[Cap, None]] = []
     entries, entered = [top], set[Cap]()
@@ -283,6 +303,8 @@ async def _lift(session: Session, top: Entry, *notices: bytes) -> bool:
         await each(level, lift_from)
     if were_marked:
         await _follow_departed(session, listed, were_trashed=False)
+    if failures:
+        raise failures[0]
     return bool(were_marked)
 
 
