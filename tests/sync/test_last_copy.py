@@ -78,6 +78,7 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
 
     async def nothing(*_):
         """As when the remover is killed, or has an earlier release."""
+        return []
 
     free, passes, work = Removal.free, [], shared.parent.entry().cap
     monkeypatch.setattr(notices, "_post", nothing)
