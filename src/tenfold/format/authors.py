@@ -125,5 +125,7 @@ def earlier_authors_of(header: Header, read_key: bytes) -> list[str]:
 
 
 def _names_in(section: bytes, read_key: bytes) -> list[str]:
+    if not section:
+        return []
     names = _veil(section[NONCE_BYTES:], read_key, section[:NONCE_BYTES]).decode(errors="replace")
     return [name for name in names.split("\0") if name and name.isprintable()]
