@@ -40,7 +40,7 @@ class Witnesses:
         left = 0
         for standing in self.counted.values():
             own, slot = standing.view or self._asked_with, standing.slot
-            left += known.bids[slot].tenure.rank <= own.bids[slot].tenure.rank
+            left += own is known or known.bids[slot].tenure.rank <= own.bids[slot].tenure.rank
         return left < WRITE_QUORUM
 
     def _across_views(self, known: View) -> dict[bytes, Standing]:
