@@ -86,8 +86,8 @@ and none was wrong. Each cell has the saves that failed, and those that failed o
 
 On six cores, the code before never finished starting. After, on 14 cores, a save's median and slowest 1% were 11 and 44 ms
 in the calm, 222 and 6,433 in the dark, 364 and 3,623 on the return, and 79 and 673 from 20 s later. About half of the 120
-lost votes were back 15 s after the return, 90% after 30 s, and the last after 45 s. The last were last because slots
-return a few at a time, while repair and history fill the processors.
+lost votes were back 15 s after the return, 90% after 30 s, and the last after 45 s. Most likely the last were last because
+slots return a few at a time, while repair and history fill the processors.
 
 The servers were computing, not waiting: all 14 cores were nearly busy from the cut until 30 s after the return. These are
 their core-seconds in the 70 s from the cut. A dash is too little to have been among the largest.
@@ -106,19 +106,46 @@ their core-seconds in the 70 s from the cut. A dash is too little to have been a
 
 History and repair take whatever is free, so their figures after are mostly work that got done, and no longer scans.
 
+### With all of the release's changes
+
+Later changes put repair off while servers are late, poll less, let calls wait out an outage, and compare in fewer ranges.
+These are single runs again, two at a time, on a host that withheld two to three times as much processor time as before.
+
+| Phase, of 10 s | 14 cores | 6 cores | 14 cores, hard disks |
+|---|---|---|---|
+| Calm | 0, 0 | 0, 1 | 0, 4 |
+| Dark | 0, 125 | 28, 696 | 0, 100 |
+| Back | 0, 97 | 23, 754 | 0, 139 |
+| 10 s later | 0, 54 | 14, 861 | 12, 333 |
+| 20 s | 0, 0 | 32, 866 | 8, 32 |
+| 30 s | 0, 0 | 2, 851 | 3, 5 |
+| 40 s | 0, 0 | 0, 885 | 0, 7 |
+| 50 s | 0, 0 | 0, 840 | 0, 0 |
+| Failed in all | **0** | **99** | **23** |
+| Witnesses of 320, from 20 s after the return | 317 | 183 | 318 |
+| Core-seconds in the 70 s | 761 | 380 | 694 |
+| The network; views; repair; history | 185; 84; 110; 149 | 118; 61; 47; 36 | 194; 97; 85; 94 |
+| Saves; comparing; adoption; ledgers | 70; 51; 18; 6 | 34; 26; 11; 3 | 75; 34; 9; 6 |
+| Polls by devices; by servers | 117,000; 46,000 | 100,000; 44,000 | 126,000; 48,000 |
+
+On 14 cores, more saves were slow after the return than in the earlier run: 54, against 8. On six, far fewer failed, but
+mostly because they now wait: the median was 11 to 26 s until the run ended, and only 267 votes were back by then. On hard
+disks, saves failed only *after* the return. Some had six confirmations, and five reads found their file undecided. We
+have not found out why.
+
 ## The limit, and what stands in the way
 
 The calm takes 2.9 cores, or about 200 core-seconds in those 70 s. The storm must add about 220 changes of holder, each
 with 500 signatures checked (7 core-seconds in all), and eleven starts (33). So about 240 would do, and 420 are there on six
-cores. We used 784, or 3.3 times the limit.
+cores. We use 761, or 3.2 times the limit.
 
 **The target of no failed save on 0.2 of a core for each server is missed.** At six cores the calm already takes half. In
-the 70 s, devices sent 107,000 polls and servers 75,000, where members' saves were 21,000 writes. Every operation that
+the 70 s, devices sent 100,000 polls and servers 44,000, where members' saves were 23,000 writes. Every operation that
 lacks ten witnesses needs a poll, and a request costs about 160 microseconds before any work is done, a quarter of that in
-the kernel. Repair and history also went on while saves failed. Later changes put those off and poll less, and the table
-does not show them. What is left has no single large part: signatures are 6% and sending 4%, and no other function has 3%.
+the kernel. Repair and history still take over a fifth while saves wait.
+What is left has no single large part: signatures are 8%, sending 7% and the budget's queue 3%.
 
-Not measured: the real size on hard disks, and on 1,000 servers. `--hard-disks` was run only with 20,000 shares.
+Not measured: the real size on 1,000 servers.
 Adopting a whole group after two minutes still costs about 0.6 ms a file, and a holder's hourly review beside a stand-in
 without shares still lists every file.
 
@@ -127,4 +154,5 @@ without shares still lists every file.
 When servers stop being late, all their put-off repair starts at one moment, and makes them late again.
 [A patch](patches/slow-start-of-repair.patch) doubles its rate every 8 s instead. With 20,000 shares on a busy machine, saves
 that took over 2 s in the second ten seconds after the return fell from 139 to none. But the dark phase, which the patch
-cannot touch, also improved from 326 to 124, so one pair of runs shows nothing. It needs a quiet machine.
+cannot touch, also improved from 326 to 124, so that pair of runs shows nothing. At the real size on six cores it gained
+nothing either: 545 saves failed with it, and 99 without. Servers there never stop being late, so that is likely chance too.
