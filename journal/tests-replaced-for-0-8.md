@@ -65,12 +65,14 @@ allows 20 s. The rule on reads forces the fences but not that wait, and the old 
 - `test_crowded_out`, `test_combining`, the idle messages in `test_catching_up` and the audits in `repair/scripts.py`
   allow for what history and combined appends send. These were judged by reading alone.
 
-## Two outside scripts that now fail on purpose
+## Four outside scripts that now fail on purpose
 
 | Script | Why it fails | What replaces it |
 |---|---|---|
 | `save-deletes-its-own-directory` | It saves into a removed directory, which is refused | `members/test_giving_way.py`: `test_a_removed_directory_that_has_an_alias_does_not_give_way` has its steps, with `no_notices`. No test had the refusal at a full quota, so `test_a_save_into_a_removed_directory_at_a_full_quota_is_refused_and_deletes_nothing` is new. Both run in memory, where the script had real servers |
 | `putting-disks-back-loses-new-files` | It needs a new file while eight disks are missing, which is refused | `simulation/test_returning_disks.py::test_nothing_is_saved_until_the_disks_are_back_and_then_nothing_is_lost`. On real processes only the audit did that, with seven disks, so `operations/test_new_disks.py::test_eight_disks_that_are_put_back_lose_nothing_since_nothing_was_saved_without_them` is new |
+| `leavers-take-enrolments-along` | It stops at `coop admit` of seven servers, which splits the groups and so needs [the trustees' approval](approvals.md). It no longer reaches what it tests | `keepers/test_handover.py::test_a_member_who_is_away_stays_one_although_seven_of_ten_servers_leave`, which is simulated |
+| `take-over-counts-on-servers-that-have-left` | It stops at its second `coop retire`, the fourth change of servers since the trustees signed. It no longer reaches what it tests | `keepers/test_handover.py::test_servers_that_have_left_are_not_counted_on_to_hold_shares`, which is simulated |
 
 ## Changes after that review
 
@@ -78,6 +80,50 @@ A second review read those, the restored tests included, and ran none. It found 
 
 - In `members/test_against_disk.py` every directory that the commands make is now a share. So only fsspec and WebDAV still show there that a move out of a private directory keeps hard links.
 - The added run with copies of the "whole or gone" test in `members/test_move_races.py` would pass even if no move ever succeeded.
+
+## The changes after c074a357
+
+A third review, also made apart from the changes, read every change to an older file under `tests/` and `model/`, and ran the old form
+of the doubtful ones. It found no loss of data and no wrong answer behind a weakened test.
+
+### Weaker, and now restored
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The recorder in `simulation/machines.py` | To end a false alarm, it gave a repeated save chunks of its own. The checker then no longer saw that the repeat needs its first attempt's | Reverted. The narrower cure in `history/chunks.py` ends the same alarm, and the twins and planted bugs still pass |
+| `members/test_link_copies.py` | Unsharing a whole tree was dropped from the ways to end a file, and two tests had other endings | Back, with `--links copy`. All pass |
+| What fences show, in `protocol/test_staying_model.py` | It left out the cases in which few holders knew the version in time, and its old assertion | All cases run for up to three faults, and the old assertion for up to two, as before. All pass |
+| A miscoded held version, in `versions/test_open_holds.py` | The `xfail` went when the thief's header was changed. With the old header the leaver still waits | The old case is a strict `xfail` again. The new one does fail without its fix |
+| A small change, in `mount/test_costs.py` | Its shell no longer enters the mount, which spares two `stat`s of 6 kB each | The old command moves 133 to 139 kB of the 131 allowed, so it is a strict `xfail` and a known issue. It is the price of a current `stat`. It passed once in about 50 runs, so the test takes the worst of ten |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| `history/chunks.py` | It excuses only a server that has yet to hear of the repeat, and only for chunks that the newest saved version known to it lacks. `history/test_chunks.py` pins both sides |
+| `simulation/slow_processors.py` shows a server's queue the simulated processor's time | With the old fixture, 49 older tests of load still pass. Only the former `xfail` of two busy members needs the new one, and it still fails with the queue switched off |
+| The waits in one test of `simulation/test_overload.py` grew by 0.5 s | They follow the threshold, which went from 0.1 to 0.6 s on purpose. A new case pins the side below it. The tests of whole grids are unchanged |
+| A pause of 0.1 s before the clocks jump, in `versions/test_holds.py` | The jump stands for seven minutes passing, which no reply in flight survives. Without the pause the holders still agree, on the next version |
+| A wait for the debt to be paid, in `simulation/test_churn.py` | Holders now return before that, so the stand-in never became the former holder that the test is about. Without the wait it gives the cautious answer, and reads are the same |
+| The slow start in `repair/test_catching_up.py` uses 6 MiB for 8 | The old `xfail` began to pass by chance. A smaller file is the harder demand |
+| More seeds for the `xfail`s of `test_giving_way` and `test_long_appends` | The bounds are the same, and must now hold on each seed |
+| The seeds in `test_planted` and `test_holding_model` | They are only tried first. The full range follows |
+| A test of `test_power_cuts` became one of `test_two_disks` | It restores either folder to every instant, in three layouts. It watches one server, where the old one watched seven |
+| `no_notices`, `saves_in_trash` and EACCES in the tests of the trash | Nothing is saved into a trash. The old assertions stay for a remover that was killed |
+| Round trips in `test_directories_simulated`: 20 for 7 to remove a tree, 15 for 14 to move | The counts are still exact. They are the price of notices, and of a `once` edit that follows its file |
+| `repair/test_budget.py` | Votes now go before shares. While votes use the budget, repair is only required not to stop |
+| `tests/conftest.py` keeps a test's own connections from handing edits to each other | They stand for separate devices, and so still race |
+| The other removed `xfail`s, the models, `test_handbook`, `test_strangers`, `test_audits` and renamed patches | The assertions are the same or stronger |
+
+The shut-out writer's `xfail` in `versions/test_former_keys.py` is rightly gone, since that `unshare` is now refused. After a rename over the file or
+`rm --final`, its former writers can still overwrite a removed link's copy and erase its history. They can do just that to a link that is in use, which was tried beside it, so it has no `xfail`.
+
+### New tests that had not been seen to fail
+
+- The four cases of a restore under fresh keys fail on the source from before their fix.
+- Of the twelve cases in `repair/test_storms.py`, six fail on the earlier source, two of them only for a missing name. Five more fail once their own change or guard is taken out.
+- The twelfth, of a returning holder, passed without its change, because the holder was refilled before the others compared lists. It now stays behind until they have. They then send 162 requests without the change, and none with it.
+- The test of edits beside waiting stand-ins does not notice if a summary loses its flag for a file of which only a notice is known.
 
 ## Not judged
 
