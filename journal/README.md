@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and what failed. It is a record of its time, and a later entry may replace it.
-[The manual](../docs/architecture.md) describes today's product. Some entries end with details that it leaves out.
+[The manual](../docs/design.md) describes today's product. Some entries end with details that it leaves out.
 
 - [`bugs/`](bugs/) has a file for each bug, with its cause and what was done. Search it by symptom, with `git grep`.
 - [`patches/`](patches/) has the code of designs that lost or were not finished. Each was made for the code of its day.

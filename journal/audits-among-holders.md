@@ -61,3 +61,37 @@ In the simulator the tenth then failed its fellows' audits. Re-encoding the audi
 So the holder names the chunk, and the auditor tries to rebuild that one before it counts the debt as a failure. A holder of 0.5.0 names none, and can still be framed so.
 
 The tests of repair's traffic had come to ignore whatever was marked as an audit, so a flood of those would have passed. They now excuse one audit of four chunks for each server and turn.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Complaints
+
+| Named as | A fellow complains if the server | Until |
+|---|---|---|
+| `failed audits` | failed to prove a share | 30 days after the failure |
+| `unreliable` | was away or late half of the time in three lapses, or a fifth in ten, within the last half hour or since yesterday | that no longer holds |
+| | was away or late for a tenth of the last 30 days, and a day in all | that no longer holds |
+
+### Proofs
+
+Every three minutes each server picks a saved file, a fellow holder and four chunks in a row, all by chance. It asks whether the holder has
+them, fetches them, and checks them against the signed root. That needs no cap, works with servers of 0.5.0, and takes about 3 MB a day each way.
+From 0.6.0 on, the read waits until no sync and no other read wants the disk.
+
+| The holder | Then |
+|---|---|
+| Claims the chunks, and sends wrong ones, finds them damaged, or denies and claims them again | It has failed, and is told to read the whole share and mend it |
+| Says that it lacks them, is busy, or is silent | It owes them. Every hour it is asked again, and reminded to fetch that share ahead of routine repairs |
+| Still owes them after 24 reminders, and one more for each 36 MB of the file | It has failed |
+| Shows a newer version or a chunk that the writer coded wrongly, or loses the slot; or the file changes | The debt ends |
+
+A holder that has proved them must also prove four chunks of an earlier version, if it lists that as whole. It owes none that it does not list, and servers of 0.6.0 list none as whole.
+
+A reminder counts only if the holder was present throughout, and five others proved the same chunks at the same time.
+
+### Absence and delay
+
+These are read from the heartbeat. An answer is late if it takes half a second more than the quickest. A server judges nobody while it
+is paused, hears fewer than four fellows, or finds half of them away or late, and it discounts what its typical fellow misses. A holder that has been replaced goes on counting as away.

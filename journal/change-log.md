@@ -24,3 +24,13 @@ The owner has to make the lower log itself, when it sees that the cap was asked 
 | The old page, and an archive of distinct hints behind it (**chosen**) | 339 of 340 saves touch only the first page. In a test, 49,500 records of 100 files took one page. A 0.5.0 writer drops the archive, which readers see as a gap |
 
 **A slip.** `waiting.wait` sets its event when the time is up, so the first listener never polled. The test with ten shared directories found that.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### The log and the sweep
+
+- The *change log* is a file to which each device adds what it has changed (`client/directory/hints/change_log.py`). A session tells the logs of all directories through which it has
+  reached the file, after the save has returned (`hinting.py`). A command waits up to 2 s for that before it exits. A folder listens to its own directory's log and to those below, and gives each shared directory one (`changes.py`).
+- The *sweep* asks one holder of one file every 0.87 s. The first device to find a change that way adds it to the log.

@@ -257,7 +257,7 @@ about 3 in 100,000 (95% confidence).
 | wrong data | A read's bytes are those of no version that it may show. |
 | false conflict | A conditional edit failed though nobody else had edited. |
 | watch went back | A watch gave a version twice or out of order. |
-| shown and dropped | A later save or read lacks a version that a read had shown, where it [must stay](../docs/reading.md#only-a-version-that-stays). A repeat of a final deletion stands for that one. With liars, only for a version that a notice or seven acknowledgements showed, and not together with copied devices. |
+| shown and dropped | A later save or read lacks a version that a read had shown, where it [must stay](../docs/design.md#only-a-version-that-stays). A repeat of a final deletion stands for that one. With liars, only for a version that a notice or seven acknowledgements showed, and not together with copied devices. |
 | confirmed by too few, called saved too early | Fewer than seven servers had held seven different shares. Simulator only. |
 | sequence lowered, acknowledged but lost | A server went back on one disk, while running or across a restart. |
 | pruned early | A server dropped a version before a newer one was known to be saved, or acknowledged by seven. Simulator only. |
@@ -306,7 +306,7 @@ are lowered, so that small files reach multi-part uploads, incomplete copies, ca
 In one schedule of a hundred, volunteers switch their servers off in turn while repair takes 30 to 100 s for one share. The file must
 then be readable whenever all are up, and each server must end in the slot where it began.
 
-In one of ten, any rival makes devices [combine their appends](../docs/saving.md#many-appenders), and liars replay offers and receipts.
+In one of ten, any rival makes devices [combine their appends](../docs/design.md#many-appenders), and liars replay offers and receipts.
 In another, devices are copied with their standing claims, and the copies race and die. Notices are lost, disks emptied, and liars change sides.
 The checker lets a confirmed edit go missing only if there is a liar, saves returned without their notices, and a conflict has the edit's bytes.
 

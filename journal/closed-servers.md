@@ -67,3 +67,49 @@ The audit held all its rules with four of 14 servers closed (`python -m tests.au
 - Seven of ten renumbered at once never healed, since four peers had to agree. A server that hears three fellows or fewer now believes most of them. A first try, which believed five like answers in a row, let three liars move a healthy server.
 - A server signs its inside address only if its router fails to loop a call back.
 - A stream that stalls makes new ones use segments of 1,200 bytes. Always doing so would cost every line 1%.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Calling a closed server
+
+A server is *closed* while its peers cannot dial it, or at most three can and four cannot. It then picks the two open servers that answer first, in different zones if it can, as its *introducers*.
+Every 4 s it sends each a datagram from its listening port, which keeps a *flow* open through its router. It signs their keys, and the address that they see, into its
+[change of address](../docs/design.md#rosters-and-addresses). Devices and servers call it alike (`introduced.py`):
+
+```mermaid
+sequenceDiagram
+    participant C as Caller
+    participant I as Introducer
+    participant S as Closed server
+    C->>I: opening and request 1
+    C--xS: punch, which opens the caller's router
+    I->>S: the same, and the caller's address
+    S-->>C: punch, welcome and reply 1
+    S-->>I: welcome and reply 1
+    I-->>C: the same, in case the routers allow no straight way
+    C->>S: request 2
+```
+
+So a first request takes three legs in place of two, or four on the *detour*. For a stream, both ends dial each other at once. If that fails, the closed server dials an introducer, which relays.
+
+| The server's router, and the caller's | None, or a cone | Keeps ports | Symmetric |
+|---|---|---|---|
+| Cone | Straight | Straight | Streams are relayed |
+| Keeps ports | Straight | Straight | All is relayed |
+| Symmetric | Streams are relayed | All is relayed | All is relayed |
+
+| What goes wrong | What happens |
+|---|---|
+| The way in use falls silent, or an introducer has lost the session | The caller turns to the other introducer, and is introduced again. Streams take turns too |
+| An introducer stops answering | The server has another within 10 s. If both stop, it counts as away until then |
+| All introducers are silent, or have moved | The caller also sends its opening to the server's signed address, which works behind a cone router |
+| It answers, but passes no calls on | The server has a peer call through it after 2 s and then every 30 minutes, and replaces it if most fail |
+| A caller's address is forged | The introducer sends there no more than came, until the caller returns its cookie. The server sends twice that at most |
+| A punch comes from an address that the server has not signed | The caller goes over only once a random tag has come back from there |
+| An introducer is offered over 500,000 B/s of datagrams, or its `bandwidth`, or half of either by one host | It drops the rest, and callers go over to streams |
+
+`python -m model.introductions` checks these rules.
+
+Many routers do not loop a call to their own address back in. A server behind one also signs its address inside the home. A caller tries that if servers see both at one public address, also for an introducer.

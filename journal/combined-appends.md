@@ -79,3 +79,24 @@ On the field's uneven lines and hard disks, on a loaded machine, three seeds gav
 
 The mechanism does not carry as it is. Appends to one base commute, and two new names rewrite the same page. An offer would have to list the rows that it read and wrote, and its device fetch pages of each new base first.
 Worse, renames and fences rely on any two saves of a directory conflicting, whatever rows they touch. That needs a model of its own. Meanwhile 20 devices that each make a file take 2.9 s (`python -m bench.field ledger names --easy --devices 20`, once).
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Offers
+
+Turns give one save for each round trip. So while three claims wait, holders turn away a claim for appends of up to 8 KiB, and its device *offers* them instead.
+`protocol/file/offers.py` has the rules, and `python -m model.combining` checks them.
+
+1. The device tries its appends on the newest version, seals them for exactly that base, and posts them to a *mailbox*: the first holder that is neither far nor silent.
+2. The mailbox makes one waiting device the *combiner*. That claims, collects up to 128 offers or 64 KiB, and saves them and its own as one version, in the usual two rounds.
+3. The header lists each offer's [tag](../docs/design.md#exactly-once) and offset. The combiner sends it back with a *receipt*, and the calls that it lists return. The other devices offer again on that version.
+
+An offer is an attempt like any other: the next save settles it, and any later header shows its outcome, whatever becomes of the combiner. A mailbox that lies or fails costs about two seconds,
+and is then avoided for a minute. After two such, a device takes its own turn. Devices that append without pause go straight to the mailbox while at least five do so.
+
+New names in a directory are combined in the same way, once the grid has `protocol-6`. Such an offer lists the rows that its edit expects and the rows that it leaves, so making one needs no fetch.
+If a row is not as expected, for example because the name is taken, the combiner lists the offer as declined, and its device takes a turn of its own. Renames and removals always take turns.
+
+A tag stays in the header until its device appends again. Offers fill at most 192 of the 256 places within five seconds, and further devices wait or take turns.

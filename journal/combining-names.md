@@ -11,7 +11,7 @@ Without rivals a first `create` takes 7.
 
 ## The design
 
-The mailboxes, tags and receipts of [combined appends](../docs/saving.md#many-appenders) are used as they are, so each edit is applied exactly once for the same reasons. Only the content of an offer is new.
+The mailboxes, tags and receipts of [combined appends](../docs/design.md#many-appenders) are used as they are, so each edit is applied exactly once for the same reasons. Only the content of an offer is new.
 
 | What an offer could hold | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Connections on home lines
 
-[docs/connections.md](../docs/connections.md) describes the result. This replaces the choices on TLS in
+[The design](../docs/design.md#the-network) describes the result. This replaces the choices on TLS in
 [wire.md](wire.md) and on pacing in [slow-tail.md](slow-tail.md) and [uplink.md](uplink.md).
 
 ## TLS from the standard library

@@ -42,3 +42,45 @@ before its first cut, and 27% was sent twice (model). It now grows only on repli
 
 A window for *sending* datagrams, in place of their pace, was considered and dropped. It would send a save of 64 KiB as one burst of 250 kB, or take two round
 trips over it.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### The uplink
+
+A home router queues 100 ms or more of whatever is sent too fast, and everyone on the line waits behind it. So each process keeps its messages in
+a queue of its own (`uplink.py`), and lets them out at the rate of the line. It first guesses 20 Mbit/s, and corrects that within a round trip from the arrival times of *stamps* (`gauge.py`).
+It then speeds up while *echoes* of its packets are prompt, and slows down when those of all servers are late (`pace.py`). A delay that stays is another program's, or a longer route's.
+The process puts up with that, and so competes as TCP would.
+
+Small edits leave before large saves, and a large save's shares for its three slowest holders leave last. Time in the queue never counts against a server.
+
+### Replies
+
+A process asks for no more than its downlink can bring (`downlink.py`). Reads wait on the device, smaller ones first, once the replies that it expects fill a window.
+That wait counts against no server and no timeout. A reply keeps its room only while new pieces of it come, so three servers cannot hold the window.
+Each stream also has a window of its own, since the far end or a relay may be the thinnest part.
+
+### A slow line
+
+Every wait for a server is lengthened by the *lag* of the machine's own line, up to 6.5 s a round trip (`lag.py`). That is 0 unless more than three servers show one of two things: no small answer comes within 1.5 s,
+or replies arrive slowly, piece by piece. A reply that keeps arriving is not given up, and a server waits for as long as its caller goes on reading.
+
+### A volunteer's cap
+
+`bandwidth` in a server's settings limits messages of over 32 KiB, in each direction (`cap.py`). Smaller ones pass them and are not counted. What the server sends waits in
+its own queue. For what it receives, each echo tells the sender the cap, and how long to pause so that all senders together keep to it. The sender holds back only its large
+messages to that server, for at most a second at a time.
+
+Shares of [stripes](../docs/design.md#large-saves) also have a rate of their own, of 48 Mbit/s at most, which is cut whenever the server's line queues (`headroom.py`).
+
+A new sender knows nothing of the cap for its first round trip, and pauses afterwards to make up for that. Over 100 senders at once, or a program that ignores echoes, can exceed it.
+
+### Repeats
+
+Probes, dials after silence, new sessions, polls after a failure and operations that start again all draw on one allowance, which answers earn (`budget.py`).
+A fault therefore adds little to the work that servers are offered.
+
+While four of a file's holders answer late, a device also lets fewer saves and reads be under way at once (`peers/window.py`).
+The others wait on the device, where files take turns and edits to one file become one save.

@@ -43,7 +43,7 @@ fetched, so the existing tests pass either way. But it does keep the version on 
 | A near and a far way to save | One |
 | Shelters and spare copies | Spare copies |
 | `Gate` swapped the table of handlers, and links redialled to undo pacing | Both are gone |
-| Invented words: warrant, jury, gist, steward | Gone from the manual and from `src/`. The [glossary](../docs/architecture.md#words) has those that stay |
+| Invented words: warrant, jury, gist, steward | Gone from the manual and from `src/`. [The design](../docs/design.md) defines those that stay |
 | Fetching from three shares, twice | **Still two.** `Gathering` hedges for speed, and `Intake` keeps to repair's pace |
 | Asking every server, three times | **Still three:** `Round` counts witnesses, `Canvass` waits for enough, and `Census` needs no view |
 | Shared bags of fields | **`Seat` has 23 and `Parts` 22,** more than before |

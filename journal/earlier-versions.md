@@ -106,3 +106,26 @@ The manual leaves these out, since a user need not know them.
 - A read cap opens no removed text because servers forget a part of each kept chunk's key, its opener. A version from before history has no openers, so servers send it, and all else that is only held, only to other servers and to a device that signs with the write cap.
 - A name's history has the keys of a hard link that it has parted from, so `--forget-moved` erases those versions too. Behind a link it erases only in the member's own directories. The check for such keys walks the tree and its history, and a mount answers `EXDEV` where it fails.
 - Holders run out of room at different versions, so those at the margin can have fewer than ten shares.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### On a server
+
+`protocol/file/keeping.py` has the rules, and `model/keeping.py` checks them with three liars and wrong clocks. `seen_dates.py` there checks the dates, and `thinning.py` and `lending.py` check repair.
+
+- **The writer chooses.** Each header [names](../docs/format.md#sections) the newest ancestor to keep, so all holders have the same list. Kept versions are no part of a file's state.
+- **A save does no more disk work.** The replaced copy stays in the file's row. Within a minute the server closes what differs and copies it to its *shelf*, as an *undo* of the next newer version.
+  A read lays those over the current copy, and validates the result against the old signed root. In memory a file has one card of 134 bytes, however many versions it keeps.
+- **A held version is a kept version** with the midnights at which it was there. `protocol/file/holding.py` has the rule. Each copy's day is in its file's row, and the day of each change is in the log,
+  so a restart holds exactly the same copies. `server/history/ceiling.py` has the rules for refusing a save.
+- **Each holder counts the 30 days** by its own clock, from when it saw the version replaced. After a crash it counts from its restart. The time that `history` shows is the writer's, unless four holders that saw the save show it to be over five minutes out.
+- **A wrong date erases nothing.** An expired version is not listed, and is the first to give way. Its room comes back only once the server has also run for 30 days since, so an outage puts that off by its length.
+- **Repair needs no key.** Holders compare their lists within half a minute of a change in their group, and then up to an hour apart. One adopts a version that four others list, or three if a saved header names it,
+  and rebuilds the chunks that differ from three shares. If it is full, lower versions give way. A holder that has missed saves keeps its older copy meanwhile, for chunks that too few others have. `tenfold repair` has all earlier versions read for rot, and returns only once the versions are back. Scrubbing reads the shelf, and drops nothing for a read error.
+- **A former holder frees a version only on proof:** its successor has read it back, or it has expired, been erased, or given way to the allowance there. Until then devices read it from the former holder.
+  `protocol/file/handing.py` has the rule, and `model/handing.py` checks it. `leaving.py` there covers unconfirmed saves.
+- **A version that the shelf cannot take stays in the file's row,** for lack of room for both or while the shelf has another share. It is listed and read from there, and gives way after those on the shelf.
+- **A server shows as `catching up`** until it has the versions from before its start, or from before it took a slot. It votes meanwhile. Replace no further disk until it is `up`.
+  After eight tries that bring nothing it shows as `lacks history`, and `server status` names the files. It does not wait in a group with fewer than seven holders in reach, or as a stand-in that has put off copying. `Repair: N waiting` counts the files that it knows to lack versions.

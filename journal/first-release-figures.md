@@ -169,7 +169,7 @@ the first 6 s, on files left with fewer than seven servers. Five saves to such f
 60 s after the loss, for a reason that is not known. No read failed.
 
 Shares are counted on a sample of 4,000 files. A server is replaced sooner the fewer holders its group has left
-([membership.md](../docs/membership.md)), so the weakest files are repaired first.
+([the design](../docs/design.md#membership)), so the weakest files are repaired first.
 
 | Files left with | Share of files | Repaired |
 |---|---|---|

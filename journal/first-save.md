@@ -54,3 +54,29 @@ right for any version, including another device's.
 
 The cache can hide rot: `put` compared with it, and so confirmed a file whose kept chunk the servers had lost. It now asks three servers to
 vouch for the kept chunks beside the write, and sends everything if they cannot. `revive` empties the cache first.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### The standing claim
+
+A *write session* is one device's run of saves to one file. Seven grants or acknowledgements also promise it the next 16 numbers. That
+*standing claim* lasts until another write session claims a higher number, so a device that edits a file alone claims only once.
+It claims again if it has not seen the file for 90 s, since the file may by then have forgotten too much to show [what became of an attempt](../docs/design.md#exactly-once).
+After a pause of a tenth of a second, its write carries a new claim as well, which a holder grants only if a rival has come first.
+If the write fails, the others are then asked for it.
+
+`File.expect_edit()` claims ahead of an edit, as do the mount and fsspec when a file is opened for editing, a synced folder during its checks, and commands while they look the path up. Holders refuse such a claim while another write session seems to be at work.
+
+After an edit in place, a device fetches the three chunks on either side, since the next edit is usually there. It stops while a
+program jumps about in the file.
+
+A standing claim outlives its process, in the device folder. Another process there takes it over after a pause, with the cached chunks.
+
+On Linux, a process that would need a claim first offers its edit to the device's other processes, if it is a write, append or replacement of up to 64 KiB with no condition. One that has run for a second, and has the claim, saves it with its own (`client/cache/siblings.py`).
+Before each attempt it asks whether the edit is still wanted, so the next save settles it as usual. If it is killed in mid-save, the outcome is unknown.
+
+A claim's number is the device's clock in microseconds, moved up to the highest signed number that it has seen, plus a lead of one
+round trip, which doubles from its third loss on. A new file needs no claim. A wrong clock costs a round trip, and cannot carry a number past the middle of its
+[era](../docs/design.md#when-too-much-is-lost).

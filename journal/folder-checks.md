@@ -70,3 +70,60 @@ Its first twelve seeds found three faults that remained after the work above.
 
 A wrong guess: a first test of memory maps passed on 0.3.0, because sending a file syncs it, and the next write then changes its
 time. The fault needs a page that is dirty but was not sent.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Attempts, and the record of the last agreement
+
+A change can reach the grid and never be recorded, and would then pass for a colleague's. So each save, addition, move, removal of a tree and
+change of mode is first noted on disk as an *attempt*. If the grid then shows its effect (for a file, exactly the content that was sent), that
+counts as agreed, also if a colleague happened to make the very same change. Anything else is a colleague's edit, and stays, even the last agreed content. An attempt is
+forgotten once the two sides agree on its path, so it has no claim on later changes.
+
+The third tree is an SQLite database in the folder's `.tenfold-sync`, so the two are unmounted, copied and restored
+together. It also holds the attempts. It has names and hashes, but no cap. If it is lost, both sides are compared again. An interrupted upload
+[goes on](../docs/design.md#repeating-an-interrupted-upload) as that of `put` does.
+
+Whatever is recorded of the folder has been synced to its disk first, so a power cut leaves the record behind the files and never ahead.
+A backup can leave it on either side. `copies.py` tells a copied or restored record from the folder's own, and then forgets each path
+that differs from it. It marks the other rows as *unproven* until both sides agree on them again, and the planner sends an unproven path that the grid lacks. A log that does not fit the database is dropped. The record names its directory by the storage index, and holds for another only if that one's header
+[says](../docs/format.md) that `unshare` made it from this one.
+
+Nothing tells the first changes of a slow emptying or restore from the member's own, so they are made undoable (`undoing.py`). A save that may be a
+restore's first uploads the version that it replaces, into the trash. The record has hashes of each path's earlier contents for that.
+The device's own folder notes what was sent to the trash lately, by hashes (`recent.py`). It also notes what was sent of a new file that was still
+being written, so that the whole file replaces that part even if the record is put back in between (`unfinished.py`).
+
+A file that a step removes or replaces first waits in `.tenfold-sync/replaced`. Its name there says whether the grid can give it back (`following.py`), so a last copy reaches the bin (`bin.py`) even after a kill.
+
+A tree that has left the folder goes to the trash in one step (`trashing.py`). It is compared with the record before and after, and put back
+if it differs. After a kill, the next pass makes the second comparison.
+
+### What a step checks
+
+A cap works wherever its file is moved. So each step reads every name that leads to its file, from the alias down, all at once
+(`share.py`). A fetch does that after it has chosen the version. A save or an addition does it before and after, and is recorded only if
+both find the names. An upload of over 1 MiB also asks before it takes effect. A file that leaves a share between the last check and the save is closed, and refuses that save. The sweep also visits
+the directories above the synced one.
+
+On the disk, each directory on the way must have the inode that the scan saw. A mount's root has a mark in its identity, so the record
+knows of a mount that has gone. Only Linux 5.8 and later give that mark for a bind mount.
+
+A database was scanned between transactions if it has no write lock now, and the same stamp (`databases.py`). No lock is taken for that, so no
+program is kept waiting. While a database is renamed or replaced, Linux holds up any program that opens it, and if one does, the change is undone. On the grid, the mount's [lease](../docs/format.md#a-mounts-lease) stands for the lock, for a minute after its last renewal. A read cap finds it through the file's header.
+A folder only reads leases, so as not to fetch in mid-transaction. Before it saves, renames or deletes a database it *claims* it, by a mark in the
+header that keeps mounts from ever writing it (`frontends/sides.py`). If mounts have claimed it first, the folder forgets the path, and so fetches it again.
+Before it renames a directory, it asks for the lease of each database there that has a side file. It watches each `-wal` on the grid, to say when it lacks commits.
+
+A save also reads the register of a file that has several names. If that has changed, all directories are read again first, so that a new hard link is known.
+
+### Watching, and the status
+
+Only what is synced is watched, and a lost notice causes a full scan.
+
+Beside the database, `left-out` has the last lists of all directories, and the path, identity and short hashes of the first lines of each thing that they have left out (`leaving_out/`).
+It is on disk before any step is taken, and the device's own folder has a copy, without those hashes, in case of a restore.
+`status.json` is replaced when it changes. `health.json` is written over in
+place every 10 s, so it needs no free space, and `--status` believes a running process only while that goes on.

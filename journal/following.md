@@ -59,3 +59,16 @@ The other price is that an outage can leave up to four saves of a file with an u
 - A cancelled follower has used its number, so the save ahead of it must not hand that number on when it is confirmed.
 - A version that eight servers refuse takes its followers with it. Without that rule a member over quota was told
   "unknown" in place of "refused".
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Several edits of one file
+
+One open file's edits take effect in the order of the calls. An edit of up to 72 KiB *follows* any save of up to 1 MiB: it is
+sent without waiting for that to be confirmed, up to four versions at once. They are confirmed in order. If one is not, it is
+tried again under a new claim, and those behind it follow it again within that turn.
+Writes, appends, splices and changes of names that have to wait go out together as one version. Any other edit, and any with `if_version`, gets a version of its own.
+A device's turn carries all that has queued by then, in as many versions as it takes.
+One whose notice comes late is covered by the notice of one that is built on it (`model/shared_turns.py`).

@@ -20,3 +20,18 @@ In the simulator, on home lines, rivals that append four times each took as long
 
 The first guess was that abandoned requests pile up on the device. They do not: the 470 claims came from 24 sessions of at most 32 requests, each
 given up in its turn. They lay in the paused server's simulated socket, which has no limit, and over packets the storm check counts requests as they are read. The check is unchanged.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### How long a save waits
+
+`peers/timing.py` has each wait, and derives most from measured round trips.
+
+| Situation | A save gives up after |
+|---|---|
+| No progress | 10 s, or the `timeout_s` of `connect` |
+| Four to six holders answer, and other servers could replace the rest; or holders are catching up; or servers are overloaded during or just after such an outage | Three times that, and once more when seven holders are back |
+| An upload was under way | Also ten times as long as the upload had taken, up to 15 minutes. What had arrived is not sent again |
+| Seven holders answer, but other devices keep the file busy | 30 timeouts |

@@ -93,3 +93,23 @@ So the obvious cure for the stall below, to stop waiting for what cannot be rebu
 
 A save costs nothing more. Each file that repair brings from before today costs one request to each fellow holder, and
 one row in the log. A hand-over of such a file costs one more request and sync on the successor, which asks again.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### What servers do
+
+What a file contained at midnight is [held](../docs/history.md) for eight days, and repair and hand-overs pass that on.
+`protocol/file/vouching.py` has the rules. `python -m model.holding` checks them against a thief and three liars.
+
+| Event | What servers do |
+|---|---|
+| Repair brings a copy from before today | It gets the day that four other servers list for it, so that it is held like the others. The server shows as `catching up` until then, also after a restart |
+| A holder lacks a held version, or some of its midnights | It adopts what four others list, whatever the owner's quota. Former holders count, including stand-ins that have handed their slots back, and devices read from them meanwhile. With no room on its disk, it shows as `lacks history` |
+| The current version cannot be repaired | The held ones are fetched all the same, whole |
+| A slot moves | The former holder keeps each copy until its successor has it on disk for the same midnights, or the hold ends. One that fewer than four could list stays only until the successor has the later held versions, whose chunks it may have |
+| Too few servers have a chunk of a held version | It is taken from any held or current copy that has the same chunk, also on a former holder |
+
+So `tenfold server leave` can wait for up to eight days, if a successor cannot take a held version. A thief can arrange that, with a version whose chunks nobody has.
+Repair ignores the owner's ceiling, so a thief who fills each holder with other versions can take more room than that.

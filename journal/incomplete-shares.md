@@ -98,3 +98,32 @@ Not built; [the model](after-the-storm.md#decoding-once) has figures. When 15% o
 that decodes for the others would move 3.1. But a file with six shares needs one rebuild to reach seven either way, and the stand-ins
 would have to work on the same file at the same time, which the order of repair avoids on purpose. [placement.md](placement.md) meets both
 targets without it.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Reading and mending
+
+A server's *copy* is its share of one version. Every record in it has been validated, but it need not have them all: it lists
+the spans of chunks that it is *missing*. It serves the rest as usual, and a refusal says which chunks it lacks. A reader
+that finds no three servers with all of a range cuts the range at those places. If that is not enough, it takes each chunk
+under whichever version a server has it (`peers/any_version.py`). A file is therefore lost only where one chunk
+has fewer than three sound records, and then only that chunk is: the rest can be read, edited and repaired. A record counts as sound
+only if its server can find it: one that loses the same sector in every mirror of a [map](../docs/store.md#when-something-goes-wrong) fetches up to 32 MiB again.
+
+**Damage.** Records are validated whenever they are read. One that fails is listed as missing and fetched again. Nothing else is
+fetched or freed. A record whose stored hashes have rotted cannot be proved either. If too few others have such a chunk, the
+server gets just the hashes from one of them, and keeps each of its own records that matches.
+
+### A holder that lacks a write's base
+
+A holder that has missed an edit takes the next one in the same way. It then compares hashes with another server, takes
+what is unchanged from its older copy, and fetches the edit that it missed. For those few round trips it cannot serve the
+unchanged chunks. So if it has stored another write to the file in the last 2 s, it waits for the base instead, which is most
+likely only late.
+
+A write on an unsaved base waits 5 s for repair to fetch that. It is then refused, but kept in memory for two minutes and stored when the base comes, so that one fetch
+makes the holder current. If the base does not fit, the write is refused as `disk-full`.
+A write that keeps nothing of its base waits for it all the same, since a server that has taken a failing save can start no copy beneath it (`python -m model.wearing`).
+It goes ahead without the base on a witness that has no doubts, or once repair has heard seven holders and can get no more.

@@ -30,7 +30,7 @@ done within 12 hours. That costs about 10 kB a file, which the figures below do 
 | Processor time of both devices for one edit | 1.16, 1.01, 1.04 s | 0.18, 0.17, 0.17 s |
 | Memory | 142, 143, 142 MB | 78, 81, 81 MB |
 
-[The design page](../docs/folder-design.md#figures) has 100,000 files beside Syncthing. For that run both records were written by a script, to spare the first fetch, and Syncthing ran some minutes earlier, under more load.
+[The design page](../docs/performance.md#synced-folders) has 100,000 files beside Syncthing. For that run both records were written by a script, to spare the first fetch, and Syncthing ran some minutes earlier, under more load.
 
 **What was left then.** An edit takes 0.3 s against a target of 0.1. The benchmark edits a random file about eight levels down, so by count it is some 50 reads: opening the way on both devices, and each step's checks of every name on it. That was not profiled.
 Memory is 200 MB against 150: 47 for the program, 64 for the record, 38 for the scan and 13 for the grid's tree. A first fetch opens every directory, and takes up to 470 MB. A smaller cache of the lists' verdicts saved 7 MB, but cost 0.5 s a scan, and was dropped.
@@ -92,3 +92,16 @@ A mark on the directories above would be wrong whenever the remover has only a c
 `usage` needs only a sum. It reads the member's own list of trashes, searches 64 directories for others, and says "at least" if there are more. That takes 0.6 s with an empty trash, and grows with the trash.
 
 **Tests:** `tests/members/test_many_names.py`, `tests/sync/test_resuming.py`, `test_histories.py` as for a large folder, and `tests/members/test_copier.py`.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Work in proportion to the change
+
+| Part | How |
+|---|---|
+| A pass | Each tree notes the paths that change in it, and `differences.py` keeps those at which the three differ. The planner, the times and the status look at no others |
+| The grid's tree | Only directories with something to do are *open*, with their entries and caps in memory (`grid_tree.py`). No plan is made for a path before its directory is open |
+| A start | From 1,000 names on, the record stands in for the grid's tree, and only the change logs and the paths that were unsettled are read (`bookmark.py`). A copied or restored record, or a gap in a log, has everything read |
+| New small files | They go directory by directory, in batches of up to 64 that share the directory's two saves (`client/directory/adding/copier.py`) |

@@ -126,3 +126,62 @@ unavailable, and removed names stay held. They are filed once the disks are back
 A directory of which there is no trace has the only keys of what is under it. So for a tree that has one, `trash list`, `trash empty`, `unshare` and `rm -r --final` are unavailable,
 though `rm -r` works. If the disks will not return, `tenfold revive PATH /dev/null` begins it empty, and `revive -r` does so with one that has been removed.
 A final removal that meets such a directory, or a missing trash, only after taking the name exits with 5. Its rows stay, and are freed once the disks are back. Only a directory whose row says `never_named` is deleted unread.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Doubts
+
+A device dies while its write has reached only A and B. Two shares cannot be read, so readers must go back to the version
+before. They do so once seven witnesses deny the new one: fewer could be three liars and three holders that missed a real save.
+
+A joining server has to apply the same rule, or its denial would be worth nothing. It adopts the header of every version that
+fewer than seven holders deny. A version that it knows of and has no share of is a *doubt*. So is one that repair has seen on four holders and has yet to fetch. The server keeps asking the ten holders
+whether they ever had it, and drops the doubt when
+
+- seven never had it; or
+- four never had it, and so many others have lost their disks that fewer than three shares can be left.
+
+A revoked server has lost its disk, and so has one that does not answer about a doubt that is a week old.
+
+Suppose that H, I and J are away, and K, L and M have replaced them. C to G are only five denials, and K cannot speak for H,
+which may have acknowledged the version. So K remembers who the ten holders were when it took over, and those are asked too.
+When H and I return and say "never", that makes seven, and everyone drops the doubt. Until then the file is unavailable, and
+`tenfold revive` ends the wait. A stand-in in debt remembers the same for every file that it has yet to adopt. Each server keeps
+its last 31 takeovers apart and merges the older ones, so slots may change hands any number of times. `protocol/membership/refutation.py` has the rule.
+
+### Eras
+
+If seven of a group's holders are emptied, found old or revoked, the three that remain may have missed any save. All the
+group's files are then unavailable. Its holders go on serving their other groups, and every status report and `doctor` say
+what has happened. Putting one of the disks back is enough to end it.
+
+No new file can be made there either, until a person declares the disks lost: a volunteer with `tenfold server declare-lost`, or a member by reviving a file of the group.
+The group then begins a new *era*, as soon as every holder answers or is revoked. That lets a reader tell new files from those whose last save may be lost. Each
+era has its own 2⁵³ sequence numbers, and a group has at most 1,024 eras. Every witness says since which era it knows all that
+its slot has acknowledged, and a device accepts only versions that its witnesses can vouch for (`protocol/membership/eras.py`).
+
+For example, A to G start on empty folders.
+
+| Then | Old files | New files |
+|---|---|---|
+| Nothing happens | Unavailable | Cannot be made |
+| The disks are put back | Work again by themselves | Work |
+| Instead, a person declares them lost, which begins era 1 | Unavailable until revived; `status` and `doctor` count them | Work |
+| A disk turns up after that | The same, but its shares can be salvaged | Work, if at most three servers go back to such disks at a time |
+
+A holder that had its slot when an era began, and has kept its disk, knows all that the slot acknowledged before. So does a disk for which an earlier release has carried.
+If seven such servers are on the council, they are given slots again, and the earlier era is read again. It takes seven, so that liars cannot pass for them.
+
+A file of which no server has any trace is not found. That is no proof that it was never made, so devices delete nothing on the
+strength of it, and only `join` and `tenfold revive` begin a new list of aliases there.
+
+### Rot
+
+| Command | Saves the file anew |
+|---|---|
+| `tenfold revive CAP FILE` | If reading the whole file fails, and one chunk would lack three shares even if every silent server had one (`client/read/rot.py`). A file that is only out of reach is left alone. Without `FILE` it takes an older version, if servers still have all of one |
+| `tenfold put FILE CAP` | If servers report damage, and fewer than three have one of the chunks that it compares |
+
+Either then sends the whole file, as an ordinary save that descends from the rotten version.

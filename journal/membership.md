@@ -109,3 +109,51 @@ earlier idle figure was taken sooner after the start. The cost is that a split m
 I expected an overloaded grid to replace live servers and so overload itself further. With 100 servers and 20 busy
 loops on one core, and 300 writers for a minute, 60% of saves failed and no slot changed hands. Silence is counted in
 the suspecting server's own ticks, and four endorsers each have to fail to reach the holder too.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Publishing and polling
+
+| Step | Needs | Of 10 | Of 14 | Of 21 |
+|---|---|---|---|---|
+| *Publish* a change | A majority of the council and at least seven, each answering twice without a restart between | 7 | 8 | 11 |
+| | Or three more, answering once | 10 | 11 | 14 |
+| | For a bid for another server's slot, also at least ten of a larger council | 7 | 10 | 11 |
+| *Poll* for changes | Enough to meet every such majority | 4 | 7 | 11 |
+| | Three more, if they may be on [old disks](../docs/design.md#old-disks). Those known to be old count only if every holder answers | 7 | 10 | 14 |
+
+| A device that wants to | Needs |
+|---|---|
+| Save or claim | Seven witnesses, none of which knows a higher bid for another's slot. Equal stamps show that. Above ten servers, also the other three, or a poll with three answers to spare. So it needs eight of 11 servers up, nine of 12, and ten of 13 to 19 (eleven of a larger council) |
+| Read | All ten such witnesses; or four, and a poll that shows none of them outbid. That too has three answers to spare, but never needs more than all but six of the council: eight of 14, eleven of 17, 14 of 21 |
+
+Any ten that have recorded a bid meet a read's poll in four councillors, so three liars cannot hide it. Unless all ten witnesses answer, a stand-in counts only once a poll shows its certificate for holding the slot.
+
+### Replacing
+
+A restart skips the invitation, the signatures and the last publication. In a planned move the shares are copied first, and
+one slot of a group moves at a time.
+
+Replacing needs a majority of the council, and ten if it has more than ten, because the missing servers might otherwise still be serving reads. It also needs eight signatures.
+With fewer up, nobody bids for a slot, and the stand-ins keep [spare copies](../docs/design.md#spare-copies). A revoked councillor
+counts toward publishing, but never toward a poll. If too few are left for a poll, the lost servers' keys must
+[run again](../docs/keeper.md#when-many-servers-are-lost), if only on empty disks.
+
+### Leaving
+
+A server that is leaving or retired has *left* when it holds no slot, has [freed its shares](../docs/design.md#freeing-a-share-that-has-moved), and no council needs it.
+A council can do without it if three more than a poll answer and are staying. Otherwise it stays until a roster has retired it and its councils have handed over.
+
+### The models
+
+| Model | Checks |
+|---|---|
+| `protocol.py` | No read is stale, through joins, early votes, hand-overs, restarts and old disks |
+| `changes.py` | A hand-over or a bid begins only if the servers that run can still read, save and restart afterwards. A test holds the product's rule for hand-overs to this one |
+| `roll_calls.py` | A roll call gives up no holder that is only far or as slow as the rest, none while saves go through, and all lost ones that block them |
+| `reaches.py` | No disk claims an era of which it has missed a save |
+| `takeovers.py`, run by itself | Three lying councillors, of which one may be the stand-in, cannot hide a takeover from a read's poll |
+| `rosters.py`, run by itself | No patch, replay or withheld list undoes or holds up a revocation, or brings an old quota back, and servers that come back old catch up |
+| `recalls.py` | The product's planner brings an era back exactly when seven councillors know it, and that rule gives liars no slot unless four others do |

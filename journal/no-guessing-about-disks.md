@@ -54,3 +54,25 @@ Going back alone could serve a group that took no save meanwhile, if the key fol
 
 The rules by which former holders bring an earlier era back (`eras.recalled`) now serve only disks that 0.7.0 has carried for, and only the model still tests them. They could go in a later release.
 I expected them to bring old files back when a revocation is undone. A test showed that they do not, since those servers held no slot when the era began. Such files need `revive`.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### When a server starts
+
+A server that refills a *substitute* folder makes its real disk old in every group that it joins. If eight did so, and all got their disks back at once, the saves
+made in between would have too few shares. So the server notes its data folder's mount point and file system id, and asks its volunteer when it cannot know (`config/disks.py`).
+
+| The data folder is | On the same file system as last time | On another |
+|---|---|---|
+| The one last used, or a copy of it | Starts | Starts |
+| Empty, a backup, or one that a substitute has served for | Starts, and catches up | Needs `tenfold server accept-disk` |
+| From before its groups' disks were declared lost | Needs `accept-disk` | Needs `accept-disk` |
+
+`tenfold grid` starts its servers on whatever their folders hold. A folder that returns is still good for the groups that no substitute has joined. Until it has caught up in the others,
+the substitute is noted as the missing folder in turn. So if seven return at once and cannot catch up, their substitutes still count when they are put back.
+If some groups have caught up by then, neither set of folders serves all. With half of those servers on each set, every group has five holders to catch up from.
+
+Releases before 0.8.0 began an era unasked, and copied new saves to `progress/` for the missing disk. A server takes those in at its first start (`server/membership/legacy.py`).
+If it is still on the substitute then, it asks first, because the real disk is only salvage afterwards.

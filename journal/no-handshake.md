@@ -1,6 +1,6 @@
 # A save with no handshake
 
-[docs/connections.md](../docs/connections.md) describes the result. This replaces the choices in [connections.md](connections.md) on TLS, dead
+[The design](../docs/design.md#the-network) describes the result. This replaces the choices in [connections.md](connections.md) on TLS, dead
 connections, relays and bulk.
 
 ## The problem
@@ -97,3 +97,65 @@ repaired. Both waits now have a ceiling. With 2 s for probes, reaching the strea
 - A native module for sealing and sending. The profile of a small save is flat, with `net/` at 30% of a server's time and 45% of a device's.
 - Forward error correction. Seven of ten already hides one lost packet.
 - Remembering servers' distances in the device's folder. A new process picks five suppliers of chunks blindly.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Sessions
+
+A process calls every server from one UDP socket. A session is not tied to an address, so it survives a router that forgets it. Nothing keeps it alive: a caller drops it after 45 s
+without an answer, and a server after 60 s without a packet. A server that has lost one says so, and the caller opens another.
+There it repeats its unanswered requests. Those that left over 30 s ago fail instead, so that a pile of them is not sent at once.
+
+### Lost packets
+
+Only the caller keeps time. When a reply is a little later than usual, or after 1.5 s at most, it *probes*, by sending the request's last piece again.
+
+| The server | Answers |
+|---|---|
+| Lacks some pieces | Which ones it has. It also says so unasked when a last piece comes and others are missing |
+| Is working on the request | That it holds it |
+| Has replied | The reply's last piece. The caller then asks for the pieces that it lacks |
+
+### TCP
+
+The same packets also travel on a TCP *stream* to the same port, each after its length in four bytes. A caller dials one:
+
+- for a request or reply of over 32 KiB, except for the writes of one save of up to 170 kB on a free line;
+- when it has 64 KiB outstanding with one server, so that TCP's congestion control takes over;
+- when datagrams go unanswered for 0.4 s, or up to 3 s if the server has lately been slow;
+- when over 8% of datagrams are lost, to one server or to all.
+
+In the last two cases the caller keeps to the stream until full datagrams get through again. A process has at most 512 streams, or a quarter of its limit on open files.
+A stream that stalls is replaced by one with smaller segments, in case the line drops full ones. A name's last good addresses are used at once, and looked up again in the background,
+so a name server's outage stops nothing.
+
+### Replays
+
+| Replayed | Why it does no harm |
+|---|---|
+| A reply | It names a random tag that the caller drew for one request, and is sealed under that session's keys. It cannot answer a later read |
+| A request, while the server has the session | The server remembers which numbers it has carried out |
+| A request that has the epoch, after the server has lost the session | A replayed opening gets a new epoch |
+| An *early* request, sent before the welcome came | It is carried out again, as if the network had delayed it, and only the caller could read the reply. Only reads, claims, small writes and notices may be early. The rest, such as heartbeats, wait for the welcome |
+| An opening | A server keeps at most 4,096 sessions whose callers have not shown the epoch, and drops the oldest. So they cannot use up their member's sessions |
+| Any request of a revoked key | The server checks the roster at each opening, and at each request |
+
+A refusal of an early request does not show that the request will never be carried out. That is one reason why a device
+[never counts refusals](../docs/design.md#exactly-once).
+
+Anyone can put another's address on a datagram. Until the caller has shown the cookie that was sent to its address, a server sends there at most three times what
+has come from there. A device with no cookie pads its first requests to a third of the replies that it expects. A cookie lasts an hour at most.
+
+### Relays
+
+A broken route, a firewall or a lack of IPv6 can cut a device off from servers that other servers reach. If four of them
+hold one file, the device could not save it. So when a server is silent, and fewer than seven of the file's
+holders answer, a device asks one of the three nearest holders that it does reach to be a *relay*. Above ten servers, a save or a read may also need
+a poll of the council. If that fails, or takes over a second, the device asks for relays to the silent councillors too.
+
+A server does the same for a fellow whose heartbeats reach it, while its own go unanswered.
+
+The relay dials only servers of the roster, and passes nothing on until the server has proved its key. It then joins the two streams. It can delay or drop
+packets, but not read or alter them. The device keeps trying the direct way.

@@ -79,3 +79,27 @@ Each rule was left out of the model with old disks known (`key_notes` in `model/
   caught up on is kept for each group.
 - **A returning server wakes those that missed it.** It did, but their links were still waiting to dial again, so the poll missed
   it once more and the next came 14 s later. A second look now follows when the link may dial.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### The two counts
+
+| Copy | It lags by | It catches |
+|---|---|---|
+| `progress/` in the server's own folder, beside its keys | Nothing, or about 10 ms while that disk is slow; 30 s after a power cut. A [note](../docs/store.md#notes) there is synced before a notice is confirmed | A data folder that was restored or emptied |
+| Its fellow holders' memory, signed and sent with heartbeats | 3 s; a minute if they restart | A whole machine that was rolled back |
+
+A save waits for the first, so keep the server's own folder on a disk that syncs promptly. After three syncs in a row of over 5 s each, a server logs an error and hands its slots over, until a sync is quick again. A copy is made only of what is already on disk, so a folder that is behind one has lost something.
+It keeps and serves its shares, but counts as an empty disk until it has caught up. In the example only H to J can vouch, and
+the file is unavailable until one of E to G is back. A backup since which no file has changed is not old.
+
+A folder that is level with its key folder is *current*. That matters after a power cut, when nobody has caught up yet:
+current disks can vouch for each other, so the servers that are back need not wait for those that stay off. A disk whose last write is torn does not count, since that write may instead have been acknowledged and rotted.
+
+| After a power cut everywhere | Files can be read when these are back |
+|---|---|
+| 10 to 13 servers | Seven, with four of the file's holders |
+| 14 to 17 | All but six, with four of the file's holders |
+| More | A majority of the file's council, which has at most 21, with four of its holders. A bare majority first replaces the absent holders |

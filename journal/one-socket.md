@@ -1,6 +1,6 @@
 # One socket, one timer, one record of a request
 
-[docs/connections.md](../docs/connections.md) describes the result. The packets are those of 0.3.0, with one new kind.
+[The design](../docs/design.md#the-network) describes the result. The packets are those of 0.3.0, with one new kind.
 
 ## The problem
 

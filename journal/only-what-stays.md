@@ -91,3 +91,51 @@ With no rival, an edit that only four hold and three more have heard of is still
 - **That the short rule makes fences needless.** They are the only way in which holders can decide without a key.
 - **That seven holders could fence as they were.** A holder that fenced without having seen the claim became unsure, so four that had been in time no longer counted, and seven never decided. It now records the claim as if it had granted it.
 - **That the search of three twins still tested their rules.** Fences hid three of its four planted bugs. Its reader now assumes the worst: seven have just fenced, and the other three have not.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Unconfirmed versions
+
+The writer may die first, while a rival that has claimed a higher number sleeps and later saves without it. So each holder records
+which versions it knew *in time*, before it granted a higher claim. Any other version is *late* there, and was never acknowledged. A reader counts a doubt
+in the same way, if no holder of that slot has had a share of it.
+
+| Holders | The read | Why |
+|---|---|---|
+| Four have a share, seven know it and no twin before it, and none holds a rival's claim | Returns it after 3 s, unless a save has ended meanwhile | No rival can get seven denials, no twin can win, and every stand-in will adopt it |
+| The same, but a rival has claimed | Returns it once eight have fenced it. Seven fences do if four knew it in time | One of the four may lie, so their word alone is not enough. A holder that is new in its slot or has lost its disk is *unsure*, and is not one of them |
+| The same, but some of the seven got a twin first, and have judged this one the winner | The same. Seven fences do only if eight answer and it is the highest twin, which four had first | The rival may have chosen another twin before the verdict |
+| Four have found that it stays | Returns it | See below |
+| Seven lack it or got it late | Returns the one before | It was not saved, even if three of the seven lie. The next save may still build on it |
+| None of these | Asks again, and at its timeout says "unavailable" | Repair or the missing holders decide |
+
+Holders need no key to settle it. Repair tells all ten of a version that four hold, even before they have its share, and [judges twins](../docs/design.md#copies-of-a-device).
+When a notice is 10 s overdue, 3 s with twins, or 1 s beneath a rival's claim, each holder asks the others, and records that the version stays, or that seven got it late. From then on, a read needs no more
+holders than it does for a saved version. If a file loses four holders before that, a read waits up to three timeouts for their stand-ins. On a grid of ten it is unavailable until a seventh holder
+is back. Fewer than seven answers never show an unconfirmed version: the other holders may have a twin of it, or may never hear of it. A save that has returned has its notice on seven, and reads from any four.
+
+Where a fence is needed, each holder first *fences* the version: under the claims that it has seen so far, it takes only writes that are built on it. That takes up to about 6 s. Behind eight fences a sleeping
+rival's version reaches too few servers to be built on, so the rival claims again and keeps the edit. A slot's next holder inherits the fence (`protocol/file/fences.py`).
+If readers have passed over a version that seven got late, and are stuck at one beneath it, the holders fence the upper one. They then no longer call it late, and it is returned.
+If four holders already have a rival's version that leaves it out, readers pass it over instead: that rival's claim had its seven denials.
+
+Several failed saves can still leave nothing to show, as when readers pass a version over, and the unfinished one beneath it is known to four holders but held by fewer. Any save ends that.
+So a reader with the write cap that has heard seven holders saves an empty change at its timeout, for which it allows one timeout more, and reads again. A reader with the read cap is told "unavailable", and `check`, `repair` and `status` exit with 3.
+
+Behind seven fences, three holders can still take the sleeping rival's write. Repair does not spread it to a fenced holder, and nobody builds on it while the fences and the silent holders could make seven.
+So the edit is dropped only if four holders take that write, of which one has lied about its fence. `python -m model.fencing` shows that one round of fences can do no better.
+An edit that only four have a share of can be dropped if some of them lie. Asking for more would leave such files unreadable while any holder is away, as `python -m model.deciding` shows.
+
+### Overdue notices
+
+An older version is freed once a newer one is shown to be saved, and this server has every chunk of that one which it had of the
+older. The writer's notice shows that, and holders pass it on. If it is 10 s overdue, as when the writer died or all ten lost power,
+each holder asks the others, and seven acknowledgements do as well (`server/repair/overdue.py`). It also records whether the version [stays](../docs/design.md#only-a-version-that-stays).
+While that is open it asks again, at growing gaps of up to an hour, or every 10 s if readers cannot be given any version.
+
+### A version that is replaced during a read
+
+Servers keep a superseded version for a few seconds, and longer reads pin theirs. If the version is lost all the same,
+`read` starts again, and `stream` moves to the newer version if what it has handed out is unchanged there.

@@ -73,3 +73,28 @@ yet to copy. That leaves 0 to 2 of 765 over, by at most one group, where all of 
 until servers are added.
 
 Always taking the emptiest did a little better, but then a revocation would move the shares a second time, to the nearest.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Groups, rings and exceptions
+
+Tracking ten servers for each of millions of files would be too much. So files fall into *groups* by the first bits of
+their storage index, and all files of a group have the same holders. Ten servers have one group, and a larger grid has one
+or two for each server, or twice that if some disks are much smaller than the rest. Groups and servers are points on a ring,
+and a group ranks the roster's servers by distance divided by capacity.
+
+Each quarter of the groups has its own ring, with the servers in another order. On a single ring, the few survivors of an unlucky
+stretch would have to supply the repair of all their groups at once. With four, a server shares councils with about 110 others,
+on a grid of any size; more if it is very large, or in a zone that has few servers. A grid that release 0.1.0 founded keeps its one
+ring.
+
+The rings give a server only roughly its part: a disk that should hold 12 groups may get 16. So whenever the servers change, the
+cooperative moves single groups from such a server to another councillor, and signs those exceptions into the roster
+(`protocol/membership/balance.py`). At a mean of 80%, every disk is then 75 to 85% full, unless it is too small for eight groups.
+A new server takes its own part, and little else moves. When the number of servers passes a power of two the groups split, which
+moves about a tenth of the shares once.
+
+The same exceptions keep *handicapped* servers to three of a group's ten, so that seven acknowledgements never depend on them (`handicaps.py`). Each roster gives the handicap `closed` to servers that have
+[introducers](../docs/design.md#closed-servers). Zones count first, and a council with fewer than seven others takes more. Stand-ins are chosen by the same limit.

@@ -65,3 +65,31 @@ the bytes, since the window takes a reply for late only after 0.25 s.
 
 A profile of an upload and a download of 192 MiB had 6% of the device's time in `memmove`, about a quarter in the kernel, a quarter in the interpreter, and a third in ciphers, hashes and coding.
 So removing every copy would not reach the target, and none was removed.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Whom a read asks
+
+Any three shares give a chunk. A small fetch goes to the four holders that have been answering soonest, so one lost packet or
+busy disk costs nothing. If those are overdue by their own measured round trips, the next is asked as well.
+While the device's own line is crowded with replies, only three are asked, and a reply that is queued there or still arriving is not overdue.
+
+A process whose timers run late *lags* (`peers/strain.py`). The many reads of a busy file then wait 30 ms and share one question to the holders, which leaves after their calls.
+Its small fetches of one version, for reads and edits, go as one request of up to 16 chunks. A read then takes two round trips, and a fraction of the processor time.
+
+Each answer counts only along with the [view](../docs/design.md#the-view) that its stamp names. A holder sends that if the device's is another, and it has
+over 2 kB. So the device asks only three holders for it, and the other seven give their stamp alone. If that view is missing when
+seven have answered, or is late, it asks the others too.
+
+### The cache
+
+| What | Bound |
+|---|---|
+| Chunks of one file | 256, which is 1 MiB. Long reads of larger files are not kept |
+| In memory | 32 MiB |
+| On disk, in `device.db` in the device folder | 256 MiB, each file's part encrypted under a key derived from its read cap |
+
+`device.db` also has the newest saved version that the device has seen of each file, in about 130 bytes, who last held each group, and its
+[standing claims](../docs/design.md#the-standing-claim). If it is lost, damaged or locked, the device only remembers less.

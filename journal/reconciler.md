@@ -96,3 +96,46 @@ heads for all 21 councils in ten that it sits on, which is twice a full server's
 
 Servers that return to one group take their slots back one at a time, each after copying. While one with an empty disk copies, the others wait,
 and their stand-ins stay empty. Handing a slot back at once, when its stand-in has next to nothing, would cure that.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Summaries
+
+A full server holds 222,000 shares on one hard disk, so it cannot look at each to learn which saves it missed. It keeps a
+37-byte *summary* of every file in memory: a hash of the versions and the claim that it knows of, and the number of the newest
+version that it holds whole. Holders exchange summaries in two ways, and neither reads or syncs a disk. The code is in
+`server/compare/`.
+
+### The feed
+
+Every change to a file gets the store's next change number. About every 5 s a server sends each fellow holder the summaries that
+have changed since the last number which that holder took. A busy server with many fellows tells two a second, in turn, since a holder
+needs to hear from only one of the seven that have a save.
+
+A change costs 69 bytes to each of nine holders, which at the peak is about 3% of a 5 Mbit/s uplink. An idle grid sends
+nothing. A server also acts on its own discoveries: a write that builds on a version that it lacks, a notice that names one,
+or rot.
+
+### The comparison
+
+A feed says nothing of the time before a server started, and a liar can leave things out of it. So a server compares a whole
+group with its holders when it joins, when it starts, and every hour.
+
+1. It cuts the group into ranges of up to 3,072 files, and each range into 64 cells.
+2. Every holder sends a hash of each cell's summaries, or a few bytes if the whole range is the same. It keeps those hashes, and renews only the cells that have changed.
+3. For each hash that differs from its own, it fetches that cell's list from one holder, the one that should be quickest.
+   A list that matches the hash speaks for every holder that sent that hash. If it does not match, each is asked for its own.
+
+A stand-in that has yet to copy its shares differs from a holder in every file. A joining server that meets this asks again, for hashes that leave the shares out.
+
+| Who compares | What it does with the differences |
+|---|---|
+| A server that joins | Fetches the signed statements in the same way, once each, checks them, and [adopts](../docs/design.md#replacing-a-lost-holder) them |
+| A holder | Queues the files that it lacks, by how many shares they have. After a start it also tells the others what they lack. Only the hourly comparison includes holders that have next to nothing |
+| A server that is to take a slot in a planned move | Fetches every share first |
+| A server with shares to free | Finds those that their new holder has. If they are few, it lists only those |
+
+A holder that stays silent for 2 s, restarts or sends nonsense is left out of the rest of that comparison. A join goes on if
+enough are left. Otherwise the comparison is tried again later.

@@ -49,3 +49,27 @@ A file's first version has nothing to settle it with. If nobody else has the key
 own, which is growth. I considered letting any shorter version pass, but a writer chooses the size that it signs, and could
 grow a file without bound that way. Rewriting the file plain would send all of it. So a shorter version gets the overdraft
 that any version may ask for anyway. That is room for 256 pages, or some 20,000 removals.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Tags
+
+So each attempt draws a random *tag*, and each header lists the tags of its recent ancestors: the newest 12, and up to 256 from the
+last two minutes. A tag goes only once one that is 30 s later is that old too, so a fast clock drops none early. The device claims again and looks for its tag there. If it is listed, it saves an empty change to confirm the edit, and returns the version
+that carried the edit if others have followed that. If not, it
+applies the edit again, and reuses the parts that it had already uploaded. If its entry could have been dropped, it says that
+the outcome is unknown.
+
+### Refused edits
+
+Refusals prove nothing, since three liars can keep a version that all ten refused. So a device whose edit is refused claims again and
+saves a version with no change, which quotas and full disks admit. If that fails too, the outcome is unknown, and the error names the refusal.
+An edit without a base, such as a revival, has no version to repeat. If it fails after it was sent, nothing more is saved, and its outcome is unknown.
+Such a version has its base's time. It also names the version that last changed the file, which is `Stat.last_change`. Its own `version` is the first half of its id and the first half of that one's,
+so `if_version` accepts any version since the last change, however many edits have failed.
+
+If edits that shared a save are refused, the first is then tried alone, and the rest after it. So only those that do not fit are refused.
+
+An edit's own error, such as a conflict or an exception from its function, is reported only from a base that is known to be saved.

@@ -92,3 +92,106 @@ Runs at 200 saves a second said nothing: one device could not keep that rate up 
 - That a rank could be fixed when a transfer joins the queue. A save may come to need that very file an hour later.
 - That a low bandwidth limit should mean small transfers. Below 32 chunks the proofs take a rebuild over 1.1 times the
   file's size, so the limit now spaces out transfers of that size.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### `check` and `repair`
+
+| Command | What it does | Exit code |
+|---|---|---|
+| `tenfold check CAP [--json]` | Makes each server prove its share: all of it up to 8 MiB, 300 random chunks beyond | 3 with fewer than three shares, or if the file is `undecided` |
+| `tenfold repair CAP` | Replaces absent holders at once, has each holder read all of its share, and has what is missing fetched now | 0 once every server that can keep a share has all of it, and the [earlier versions](../docs/history.md) |
+
+`shares` is counted chunk by chunk, and is that of the chunk with fewest: distinct shares of the newest recoverable version, at
+most one for each server. So if each of the ten servers has lost a different chunk, it is 9. If no version that a read could
+return has three, it is the count of the one that comes nearest. `servers` gives each server's newest share, if it proved all
+of that one or of the one that is counted. `damaged` names those that lack some chunks, failed a proof or did not finish it.
+`undecided` says that [an unfinished save](../docs/design.md#only-a-version-that-stays) keeps the file from being read. `repair` then exits with 3 too.
+`earlier` has the number of earlier `versions` that four servers list, and the `shares` of the one with fewest. Those are not proved, and `-r` leaves them out.
+
+On a file that is saved meanwhile, `repair` is content with a share of the version that it began with, or of a later one.
+
+On a grid of ten with three down, `repair` succeeds with seven shares, because there is nowhere to put more. When a
+repair is slower than about 0.5 MB/s, with a second more for each earlier version, the command stops waiting and exits with 3; the servers go on with it.
+
+### Fetching a share
+
+1. Ask the holders which versions they have, and other servers of the group if that is not enough. Take the newest
+   version with three distinct shares that is not older than one known to be saved. No witnesses are needed. In a backlog,
+   one holder is asked, if the summaries of four have just shown the same saved version and none a later one.
+2. Compare its tree with those of the copies held here, from the root down. What is the same is not fetched, nor are holes.
+3. Fetch the chunks that differ from three servers and code them again, which costs 1.08 times their size. If a server
+   has this very share, as in a planned move, copy it from there for a third of that.
+
+A difference of up to 1 MiB is fetched at once, or of up to 128 KiB while a write waits. Beyond that the server starts an incomplete copy
+and fills it 32 MiB at a time. It takes edits meanwhile, and a restart costs at most the last 32 MiB. Of many incomplete
+copies, it first sees to the oldest and the two newest that other servers list.
+
+A version that no signed statement calls saved must be on three different servers. One liar can offer any share of an edit that needs
+no data, such as a truncation that every server refused. That other servers doubt the version is no evidence, since they may have heard of
+it from the liar.
+
+Three listed shares may be rotten or false. Unless a version is known to be saved or is on six servers, a holder
+therefore also sees to its share of the next recoverable version below, and so on down.
+If readers may [pass a version over](../docs/design.md#only-a-version-that-stays) because of a higher claim, a holder gets the older ones first.
+
+A version whose valid shares do not code back to its own leaves was coded wrongly by its writer. It is logged and not
+tried again; the next save replaces it.
+
+### Order and pace
+
+Both the fetching server and its sources work in this order:
+
+1. Files whose save is waiting for this server, and small catch-ups that a write waits for.
+2. Files by their number of shares, fewest first. Servers that rebuild the same group start on different files, so all files
+   reach seven shares before any reaches ten. From eight shares on, sources also prefer the servers with the most left to fetch.
+3. Copying ahead of a planned move.
+
+Repair plans its transfers within the volunteer's [`bandwidth`](../docs/design.md#sharing-a-home-line). While members are using a server, it keeps as much in flight
+as delays small requests by under 15 ms, within its [budget](../docs/protocol.md#a-servers-budget), and gets a quarter of the disk.
+A share that is being uploaded is left to its writer while new parts keep coming. A repair that fails is tried again at least every 15 minutes.
+
+A file that has seven shares and lacks several is rebuilt once. A server with over 32 files waiting uploads their shares to the other holders that have
+nothing of the file, so three missing shares cost five shares' worth of traffic and not nine. It does so for files of over 1 MiB. A holder that takes them at under
+100 kB/s is left to itself for ten minutes.
+
+### Spare copies
+
+| Why the holder cannot | Who asks |
+|---|---|
+| It has had a newer version that may not be recoverable, so it must refuse the older one | That holder. On a grid of ten the copy goes to another holder, so all ten shares exist. `check` and `status` count one for each server, and show fewer until the next save |
+| It is away, and [too few servers are up](../docs/design.md#when-holders-are-replaced) to give its slot to a stand-in | The first holder that is left, when a stand-in would have copied the shares, and after 25 s at the earliest |
+| Either | `tenfold repair` |
+
+### Shares that have moved
+
+A handed-over share or a spare copy is freed only when all of these hold:
+
+- The slot's holder has that version, or a later one that is shown to be saved. One that is only newer than a saved one will not do.
+- It has just read back from its disk, and validated, every chunk that is about to be freed. So a replacement that is incomplete
+  or has rotted frees nothing, and its holder learns what to mend.
+- It has sent two random chunks, and no slot has changed hands meanwhile.
+- If it has another share of the file too, all this is true of that share and its holder, and so on. Two shares on one disk
+  are lost together, so no freeing may lower the number of different servers that hold different shares of a chunk.
+
+A lying holder could still drop its share afterwards, whatever it had proved. It is then one of the three that a file can do without.
+
+Until then the former holder tells the group's holders that it has shares, and a holder that lacks its own names such servers to whoever asks
+about the file. So reads and `check` find shares that have yet to move. Such copies are charged to nobody.
+
+A server that is leaving asks the waiting stand-ins that it depends on to copy at once. It is not held up by a version that seven witnesses deny.
+
+The header stays. A server that lost its slots while it was away keeps
+their shares for up to an hour after it returns, since it will be given them back.
+
+### Scrubbing
+
+Each server reads all its shares and checks them against their signed roots: at 256 KiB/s, or as fast as one pass in 14 days
+takes. It uses the disk only when nothing else needs it, unless it is behind that timetable: then it ranks as repair. It rests for up to a day between passes, and resumes where it was after a restart. Fellow holders also [audit](../docs/design.md#audits) each other.
+
+### Figures in `tenfold server status`
+
+Files by number of shares is an estimate from the counts that holders exchange. One holder of each group reports it,
+so the figures of all servers add up to the grid's. The other repair figures count from the server's start.

@@ -82,3 +82,29 @@ The digest that `cp` keeps in an entry had the same kind of fault: it outlived t
 | The version's whole signed header | Chosen. It goes when the version does |
 
 Only the chosen options were built.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Parts
+
+A large change goes to each server in parts of 1 MiB of the file, and becomes a version only when seven have them all. So an upload that
+breaks off leaves the file as it was. If it breaks off among its commits, the other holders finish it from their parts. A server keeps them for 20 minutes after the last one,
+unless it restarts. Suppose that `tenfold put` is killed after 900 parts of 1,000, and run again on the same device:
+
+### The key of a new file
+
+A new file also needs the same key. For a local file of over 4 MiB, `put` and `cp` keep a *ticket* in the device folder,
+locked for as long as the process lives. Ctrl-C or an outage leaves it there, and a repeat that gets the lock uses it:
+
+| Destination | The ticket is found by | It holds | The key is used again if |
+|---|---|---|---|
+| A name | the directory and the name | which [expected row](../docs/directories.md#nothing-is-left-behind) has the key | that row is still expected, so the file never had a name |
+| None: the cap is printed | the source's size | the cap | the file is absent, so the cap was never printed |
+
+Servers may keep the parts that they were sent, and a key opens everything that was sealed under it. So the ticket also holds a
+fingerprint of the whole content, and only the very same content gets the key again. The repeat reads its source once to compare
+that. If the source then changes before it is sealed, the command fails and sends none of it.
+
+The repeat begins with a claim, as any other writer would. While the first process is only paused, it takes a new key.

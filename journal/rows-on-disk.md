@@ -72,7 +72,7 @@ So the start applied 1.9 million changes one by one, instead of an eighth of the
 ### Heads stay in memory, and rows on disk
 
 A file's *head* has 137 bytes: its summary, the number of its last change, where its row lies, and enough about its shares, payer and packs for background work to pass it over.
-Servers [compare](../docs/finding-shares.md) summaries and ask each other what changed after a number, without touching the disk. A row is read when its file is used, and stays for about 2,000 more files.
+Servers [compare](../docs/design.md#finding-what-is-missing) summaries and ask each other what changed after a number, without touching the disk. A row is read when its file is used, and stays for about 2,000 more files.
 
 The catalog is made of 4 KiB blocks, and nothing that is in use is overwritten. A *commit* writes the changed rows and a *frame* into free blocks, then a *root* that names the frame, and so
 frees the blocks of what it replaced. The root has the frame's checksum and each head has its row's, so no other row passes for it. A frame has the changed heads and the next *slice* of the whole table, so the last round of frames has every head, and a start reads only those.

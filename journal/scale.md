@@ -271,7 +271,7 @@ This is the five-minute run that the saves' figures come from. One of the device
 load was 96% of the peak.
 
 Shares are counted on a sample of 4,000 files. A server is replaced sooner the fewer holders its group has left
-([membership.md](../docs/membership.md)), so the weakest files are repaired first. In the 18-minute run:
+([the design](../docs/design.md#membership)), so the weakest files are repaired first. In the 18-minute run:
 
 | Files left with | Share of files | Back at 10 shares |
 |---|---|---|

@@ -39,7 +39,7 @@ Why the save falls short:
 
 [The journal](field-tail.md) has what was tried, and what might come next.
 
-A read that meets a save on its way waits until that [stays](../docs/reading.md). On one file with 5 to 10 saves a second, that leaves the
+A read that meets a save on its way waits until that [stays](../docs/design.md#reading). On one file with 5 to 10 saves a second, that leaves the
 median at 49 ms, and takes the p99 from 0.1.0's 87 ms to 135 (`peak --easy --servers 10 --files 1 --rate 5 --households 4 --seconds 36 --away 0 --unconnected 0 --big 0`, one run).
 
 ## A full server on a hard disk

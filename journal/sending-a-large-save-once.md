@@ -80,3 +80,15 @@ At 1 Gbit/s, on a crowded machine, 70 MB took 6.8 to 8.9 s in twelve saves, agai
 - Where lines jitter, coders back off and the device sends more itself. With a tenth of the field's packets late, 13 MB took 15 to 17 s at 2.2 to 2.7 bytes, where ten shares take 20.
   With three closed servers, in a field almost as starved, it was 1.9 to 2.1.
 - The field's TCP is BBR. CUBIC on lossy lines between servers has not been tried.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### When a device sends shares instead
+
+| When | The device |
+|---|---|
+| The line is not yet known to be full, carries over 128 Mbit/s, or would gain less than a second or two | Sends shares |
+| A holder has no open port, is overloaded, or has no traffic or under 2.4 Mbit/s to spare | Gives it no stripes. It still fetches from the others |
+| A share cannot be fetched, is wrong, or is late | Sends that share. A coder that fails four holders is left out for 30 s, and twice as long each time |

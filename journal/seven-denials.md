@@ -134,3 +134,25 @@ counts only after the wait of 3 s, and only if its latest answer still has it.
 
 At first it reported them in the list of late versions, and that could lose a confirmed edit. Repair takes a twin that seven got late as lost for good, but a holder that has only a doubt may still
 acknowledge it. A script lost such a twin on six seeds of six. They now have a list of their own, which only readers use.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### What a reader does
+
+| What the answers show of the newest version | The reader |
+|---|---|
+| Seven deny it, or [got it late](../docs/design.md#only-a-version-that-stays) | Goes on to the one before: this was never saved |
+| It stays, and has three shares. Unless it is known to be saved, they are on three servers | Returns it |
+| It has too few shares, or is not yet known to stay | Asks again, since it is usually still on its way. Then looks for spare copies |
+| It has a [twin](../docs/design.md#copies-of-a-device) from a copy of its device | Takes the one that a notice names, or that the holders' votes decide for |
+| Nothing more turns up | Reports the file unavailable |
+
+Only [witnesses](../docs/design.md#membership) count: holders that have caught up since they started. A reader waits for seven, and
+settles for four to six only when the others have failed twice or are 3 s late. On a grid of 14 or more it also needs all ten, or
+[a poll with answers to spare](../docs/design.md#the-view): six holders that have been replaced, and three liars, would make nine. If the last holders are far, the nearest councillors are asked together with them. It never goes below a version that a signed
+statement shows to be saved, or that its device has seen saved.
+
+This rule has a price. If a writer dies when its version has reached only one or two holders, and so many others are away
+that fewer than seven can deny it, the file is unavailable until enough are back or replaced. So it is if the other holders refused that version: they could be lying, and have shown it to a reader.

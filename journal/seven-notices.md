@@ -280,3 +280,15 @@ were made for timing, and never ran the whole test suite. Each includes its tria
 | [`seven-notices-permits-and-named-nine.patch`](patches/seven-notices-permits-and-named-nine.patch) | `TENFOLD_TRIAL=poll,permit`, with `four` for the small panel or `skip` for no permit after a fresh claim; `poll,named`; `poll,bare` for one round to seven | Claim ids, the register's wait for the disk, stored panels, permits for new files, repeated notices, and a nine that is named beforehand. With permits, three simulator tests failed: two assert the notice, and one's script sticks |
 | [`seven-notices-permits-mended.patch`](patches/seven-notices-permits-mended.patch) | The same. With `REVIEW=mend` only witnesses open registers, and with `REVIEW=design` a file's first write opens none | The same. As first saved it omitted its new files and could not be imported, so they are taken from the patch above |
 | [`seven-notices-nine-or-ten.patch`](patches/seven-notices-nine-or-ten.patch) | `TENFOLD_TRIAL=poll,nine` or `poll,ten` | All four closing rules |
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Bases and polls
+
+A save that builds on an unconfirmed version confirms that one too. If history is to keep it, each holder fetches its share of it before it takes the new one, even for a whole save. So it has seven shares as well, unless it has rotted or does not fit.
+
+Above ten servers, holders may have been replaced without knowing it. So a claim and a notice also need the other three holders, or else a
+[poll with three answers to spare](../docs/design.md#the-view). If those three are far or silent, the nearest councillors are asked together with the claim or the notice. If that round takes over 2 s, a full poll follows it.
+If it learns meanwhile that so many of those that stored the version have been replaced that fewer than seven are left, it claims again.

@@ -128,24 +128,24 @@ the old leaf only if the chunk is the same. That trial ciphertext is never sent:
 | `signing-seed`, `read-key`, `history-key`, `index` | hashes that derive keys |
 | `cap` | a cap's checksum |
 | `pointer`, `pointer-check`, `pointer-heir`, `pointer-read`, `pointer-write` | [pointers](../docs/format.md#pointers) |
-| `ticket`, `upload` | the name of an [unfinished upload's ticket](../docs/saving.md#repeating-an-interrupted-upload), and the fingerprint in it |
+| `ticket`, `upload` | the name of an [unfinished upload's ticket](../docs/design.md#repeating-an-interrupted-upload), and the fingerprint in it |
 | `salts` | the secret from which a large change's [salts](../docs/format.md#sealing) are derived |
-| `cache`, `properties` | the keys of a file's part of a [device's cache](../docs/reading.md#the-devices-cache), and of its WebDAV properties on the device |
+| `cache`, `properties` | the keys of a file's part of a [device's cache](../docs/design.md#the-devices-cache), and of its WebDAV properties on the device |
 | `extents`, `nonce` | the key and the nonce that seal a table of [extents](../docs/format.md#extents) |
 | `child-mask`, `digest-mask`, `aliases`, `names`, `lease`, `lease-mask` | [directories](../docs/directories.md), and [the mount's locks](../docs/mount.md#the-lease) |
 | `move-verdict`, `link-verdict`, `first-register` | [moves and hard links](../docs/directories.md#moving) |
 | `trash`, `trashes`, `no-file`, `removed`, `restored` | [the trash](../docs/directories.md#the-trash) |
 | `seal`, `seal-mask`, `unshared` | [taking caps back](../docs/directories.md#taking-caps-back) |
 | `ancestor`, `ancestor-mask` | the directories that one was made from by `unshare`, in section 134 |
-| `change-log`, `change-log-mask` | the secret and the read cap of a [synced directory's change log](../docs/folder-design.md#the-change-log-and-the-sweep) |
-| `offer`, `offered`, `combined`, `mailbox` | [combined appends](../docs/saving.md#many-appenders): an offer's key and digest, a receipt, and a writer's signature for a mailbox |
+| `change-log`, `change-log-mask` | the secret and the read cap of a [synced directory's change log](../docs/design.md#the-change-log-and-the-sweep) |
+| `offer`, `offered`, `combined`, `mailbox` | [combined appends](../docs/design.md#many-appenders): an offer's key and digest, a receipt, and a writer's signature for a mailbox |
 | `header`, `claim`, `notice` | a statement's id, and the signature over that id |
 | `badge`, `credit`, `authored` | [authors](../docs/format.md#authors) |
 | `pass`, `deed` | the cooperative's and the owner's signatures |
-| `hello`, `roster`, `move`, `tenure`, `holder`, `term`, `council`, `progress`, `succession` | signatures of the [protocol](../docs/protocol.md) and of [membership](../docs/membership.md) |
+| `hello`, `roster`, `move`, `tenure`, `holder`, `term`, `council`, `progress`, `succession` | signatures of the [protocol](../docs/protocol.md) and of [membership](../docs/design.md#membership) |
 | `invited-seed`, `device-seed`, `code`, `code-block` | hashes in invitations |
-| `edition`, `quota-shelf`, `quota-node` | the name by which a patch is asked for, and the tree over the [list of quotas](../docs/membership.md#rosters-and-addresses) |
-| `record`, `roster-mark` | a [key file's](../docs/format.md#key-files) checksum, and a [roster's mark](../docs/membership.md#rosters-and-addresses) |
+| `edition`, `quota-shelf`, `quota-node` | the name by which a patch is asked for, and the tree over the [list of quotas](../docs/design.md#rosters-and-addresses) |
+| `record`, `roster-mark` | a [key file's](../docs/format.md#key-files) checksum, and a [roster's mark](../docs/design.md#rosters-and-addresses) |
 
 | Byte | Hash |
 |---|---|

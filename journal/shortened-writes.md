@@ -42,3 +42,13 @@ The last row was taken before the quickest level of deflating was chosen, and no
 ## A wrong guess
 
 That these bytes were why the p99 at 5 Mbit/s was over a second. Seven shares of 3.3 kB take that line 37 ms. The tail was documents and the saves behind them.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### What a session keeps
+
+A small write is a holder's records, and a *text* around them: the header, the path's hashes and perhaps a claim. Both ends of a session keep that text, and the file's next write
+within 20 s is deflated against it (`shortening.py`). The server restores the request byte for byte, and then checks it like any other. So a small edit is two datagrams to each holder,
+however large its file. The zeros of a last record's [gap](../docs/format.md#gaps) are left out too. A server keeps 64 texts for a session, and 16 MiB in all. If it has dropped one, it gets the whole write a round trip later.

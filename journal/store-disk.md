@@ -215,7 +215,7 @@ edits ended as unknown. A save now waits for the cleaner instead. That alone was
 | What happened | What the store does |
 |---|---|
 | The process was killed, or the power failed | Replays the log. Nothing acknowledged is lost. |
-| A record rotted, or cannot be read | Costs that chunk. The server validates records on the way out, and [repair](../docs/repair.md) fetches it again. What cannot be read is never copied or overwritten, so its pack stays. |
+| A record rotted, or cannot be read | Costs that chunk. The server validates records on the way out, and [repair](../docs/design.md#repair) fetches it again. What cannot be read is never copied or overwritten, so its pack stays. |
 | A pack is missing, is shorter than its live bytes, or has a damaged inode | Logs an error at the start, and counts those chunks as missing until repair has them. |
 | Reads fail in both manifests, in both mirrors of the catalog, or in several blocks of the log | Refuses to start, and gives nothing up. For a row or a grave that is wanted later it tries for a minute, and then stops. If the error lasts, run `fsck`, or copy the folder with `ddrescue`: the rows below then apply. |
 | A segment's leaves rotted | Makes them again from their mirror and its records. Only if one chunk has lost all three are the segment's 32 chunks fetched again. |
@@ -223,7 +223,7 @@ edits ended as unknown. A save now waits for the cleaner instead. That alone was
 | A map lost more than half of a stripe | The chunks that it covered, 32 MiB of the file at most, are fetched again. |
 | Both mirrors lost one cell of a logged save, or two cells in one stripe of rows | Marks that file as *lost*. If it finds that while running, it reopens first, and reads every row. The server vouches for every other file, and for this one once it has adopted its state from the other holders. |
 | A log or a file of graves is missing or destroyed, or all four copies of a name in the log are gone, or a part of the table of heads | Logs an error, keeps every file, and comes up *fresh*. |
-| The log's last frame is bad, and nothing shows that it was synced | Drops it as torn. It may have been acknowledged, so the disk [vouches for no file](../docs/membership.md) until the server has caught up. |
+| The log's last frame is bad, and nothing shows that it was synced | Drops it as torn. It may have been acknowledged, so the disk [vouches for no file](../docs/design.md#membership) until the server has caught up. |
 | Some files were put back from a backup, even one from before the folder was emptied | One mirror of the catalog costs nothing, and an old pack costs the chunks that it lacks. With old logs or both mirrors, the folder counts as fresh or old, and claims only the chunks that it has. Old `kept-…` files cost what repair brings back. |
 | One mirror of the catalog is gone | Copies the other, and does without it for as long as the disk is full. |
 | The manifests are gone | Writes them again. |

@@ -76,3 +76,33 @@ The longest waits are probably the saves that met a server of the other term, an
 
 With 900 servers and 40,000 members, in one process and with no network: judging 840,000 enrolments takes 5.3 s and 615 MB, and signing the first roster 3.8 s. No group's council changes.
 Own keys add 30 kB to the roster, and a succession 37 kB more. A succession has not been run on a live grid of that size.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Terms, approvals and enrolments
+
+| Rule | Where |
+|---|---|
+| Each keeper has a *term*, and signs only that term's serials. A machine takes a later term's roster if the trustees that it knows have signed a succession that leads there. Every roster carries them all | `protocol/membership/keepers.py` |
+| Every roster carries an *approval*, which lists the servers and the number of groups, and hashes the past of their keys. Under one approval at most three servers change, and no change is undone | `protocol/membership/approvals.py` |
+| Ids never change, so no share moves. A server's former key signs only for earlier [generations](../docs/design.md#generations), and all groups renew | `protocol/membership/takeover.py` |
+| A device sends `Enrol` to the council in which its member's id falls. New councillors copy it, and `server leave` waits for that. The successor believes what four of them had before the theft, and gives every server the list, at 32 bytes a member | `protocol/membership/enrolment.py` |
+| Sessions are sealed to the server's own key, and `Hello` names the caller's term. A caller of another term is a *guest*, who may only swap rosters | `net/hello.py` |
+| A former keeper's pass stays valid in a file's deed, but only its owner can bring such a deed to a file | `server/serving/shares.py` |
+
+A member who is invited anew has two ids, and the roster lists both. So `revoke`, `rekey` and `quota` reach the member from any copy of the keeper's folder.
+
+`python -m model.keepers`, `model.approvals` and `model.enrolments` check the rules, and the [threat model](../docs/threat-model.md#a-former-keeper) says what a succession cannot do.
+
+### Authors
+
+The former keeper can sign as any member whom it invited. So `tenfold history` names an author only with a proof that it cannot forge, and otherwise says `unknown`.
+
+| Member | Proof |
+|---|---|
+| Inherited by the new keeper | Their own key signs, and a short path of hashes shows their id, key and name to be in the new keeper's list. A device fetches that list once, at its first use after the succession |
+| Invited or rekeyed by the new keeper | That keeper's signature of their name, and their new key |
+
+Versions from before the succession have unknown authors, and so may a device's first save after it. Where the succession was made with release 0.7.0, inherited members need `rekey` to be named again.

@@ -7,7 +7,7 @@ was an I/O error, and a save silently replaced a colleague's. None of that can b
 program is waiting for the answer. So programs work on the local disk, and a separate process carries changes both ways.
 
 The shape is from Dropbox's "Testing sync at Dropbox" (2020): three observed
-trees, no stored list of work, a planner that is tested alone. The figures are in [the manual](../docs/folder-design.md#figures).
+trees, no stored list of work, a planner that is tested alone. The figures are in [the manual](../docs/performance.md#synced-folders).
 
 ## Hearing of changes
 

@@ -42,3 +42,33 @@ A merge of two lines that disagree starts anew, and so does a new keeper: server
 
 **The cost.** A renewed view has about 17 kB, and had 9. A grid of ten with three down cannot renew until an eighth is back. If the third fails in the moment between a holder's bid and its certificate, that holder does not count until then.
 Eight councillors who hold nothing can still take a group of 18 or more servers. `model/councillors.py` shows that no rule on signers ends that.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Certificates
+
+| To | Each signer checks that |
+|---|---|
+| Bid for another's slot | The holder does not answer, is leaving, ranks lower, or has failed to [renew its slot](../docs/design.md#generations) |
+| Become the holder | The bid is published, to ten if it takes another's slot, and is the bidder's only one. Three more than a majority of the council have signed *receipts* for that, or else the signer has published it again |
+| Name a council | It is the roster's. If it is larger or has over three newcomers, a poll of its own shows that the hand-over [may begin](../docs/design.md#rosters-and-addresses) |
+| Begin an era | A poll of its own finds seven disks lost |
+
+### Generations
+
+Over the years many servers leave a council, and eight of their old keys could sign a certificate. So every council and every
+*tenure*, which is one server's spell in a slot, has a *generation*. That is a roster's serial, and a later one outranks all of
+an earlier one. The roster records when each server was retired or revoked, and its key signs only for generations before
+that. A tenure's number is `generation << 32 | era << 22 | count`.
+
+When a server leaves, its groups name their councils again, and each holder joins its own slot again in the new generation.
+Nothing that the departed key can sign then raises the view. Holders take turns, because one does not count while it joins, and so do groups, because nearly all have to renew.
+A group takes 10 to 20 s, and a large grid one to three minutes, or six under a storm's load. A slot that is still unrenewed 90 s after seven others counts as vacant. Until its council
+is renewed, a device's poll needs the roster's council too.
+On a grid with [trustees](../docs/threat-model.md#a-thief-of-the-keepers-key), every group renews when the key of an invitation ends, since a thief of the keeper's key could put its server on any council.
+
+Until the feature `protocol-6` is on, four signatures make a certificate. The roster that switches it on begins a generation, and names it in its section `eight-sign-from`.
+Every group then renews. Older certificates stay valid, so files stay readable meanwhile, but cannot raise a renewed view. A new keeper's first roster, or one that joins two lines that disagree about this, names its own generation instead.
+A group of which fewer than eight councillors are up goes on as it is, and renews later.

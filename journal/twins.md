@@ -85,3 +85,38 @@ follower descends from a version, which the number alone cannot.
 - A recorded outcome looked final. But readers pass over a version that seven got late, whatever was recorded, and a liar or a lost disk can move that count. When a lie
   ended, reads gave the lower twin, which stayed at five shares because no file had changed to start a repair. Letting the record overrule lateness would show a version that a sleeping rival can
   drop. So a holder that sees four get the winner late keeps its job, and looks again ever less often, down to every 15 minutes. A restart forgets that job.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### Choosing the winner
+
+A fork, a restored snapshot or a container's image gives two devices the same standing claim. Both may then sign a version under it.
+Those are *twins*. A holder acknowledges only the one that it knew first, so at most one is confirmed. The other copy is overtaken, as by any
+rival, and applies its edit on top. Under a standing claim, a notice counts only at holders that have granted no higher claim. Every rival then hears
+it from an honest holder, so three liars cannot displace a save that has returned (`model/notices.py`).
+Only a call that is under way at the very moment of the copy goes on in both, and may take effect once in each.
+
+Where no notice arrives, because the writer died, votes decide. A holder *denies* a twin that it does not know, or that came second. That vote is on its disk, repair does not change it, and it is handed over
+with its slot. A holder that has lost its disk denies neither. Nor does the stand-in for one that is away, which takes its votes up again when it returns. Readers, writers and repair choose by the first row that applies (`protocol/file/twins.py`):
+
+| The answers | The winner |
+|---|---|
+| A notice names one | That one |
+| Four holders have recorded the outcome | That one |
+| Seven deny one | The other |
+| The notice is not yet 3 s overdue | Wait |
+| Four had another twin before the lower | The higher |
+| All ten have answered, and four deny the higher | The lower |
+| All ten have answered, and no stand-in lacks a vote | The higher |
+| Anything else | Wait for more holders, or for those that are away. The file is unavailable meanwhile |
+
+Within seconds, repair records the outcome on each holder and gives it a share of the winner, even beneath a higher twin. From then on
+any seven give the winner with no wait. If four got the winner [late](../docs/design.md#only-a-version-that-stays), readers may yet pass it over, so repair keeps checking.
+They may also pass over all the twins. So the saved version gets its ten shares too, even beneath twins that are under eight numbers above it.
+
+Without a notice, one liar can make a twin displace one that seven acknowledged. So can the loss of four disks before the outcome is recorded.
+`model/fast_path.py` shows answers that fit a save of either, and up to release 0.4.0 a save returned without its notice. So the next writer first copies each loser that may have been saved to a file of
+its own, a *conflict*, and lists it in the header. If its shares may be on holders that are away, the save fails as unavailable. `get` and `stat` then say so, and [`tenfold conflicts`](../docs/cli.md#files) prints its cap. It counts against that writer's quota
+until it is cleared, or its file is deleted, and outlasts `unshare` and saves by renaming. A save is refused if the quota has no room for the copy, though a directory's gets the overdraft. A directory's conflict can be listed, and keeps the new files that only it names until it is cleared.

@@ -58,3 +58,21 @@ No save failed in any run. The target of 10 s is met in only some, and never wit
 
 Reporting the oldest version as saved, because its descendant was, seemed right and was a round quicker. The history
 checker refused it: the call returned a version that only three servers had ever held. So the device takes its usual retry.
+
+## The finer rules in 0.8.0
+
+[The design](../docs/design.md) has the outline, and defines the terms.
+
+### A stand-in's debt
+
+A full group has 20,000 files, and with four holders away nothing can be saved until a stand-in votes. Then, or if K cannot adopt
+them all within 0.3 s, it goes into *debt*: it notes on its disk that it took the slot from A, and publishes that it holds it. When a
+member asks about a file, K adopts that one from the same sources, and then answers as a witness for it. The rest follow in the background.
+With over 500 files to adopt, K first waits two minutes for A, unless only four of the preferred servers hold slots or the group must [renew](../docs/design.md#generations).
+If A returns with its disk while K is in debt, it takes its slot back at once and copies afterwards. As many do so together as leave seven votes.
+
+Until K has them all, the slot's past is on two disks. K and A then count as one source together, and neither does alone. So A does not go
+into debt itself until it has seen a later holder of its slot caught up. It still takes seven lost disks to lose a group.
+Even while A is away, later joiners take in what K has, and K tells the other holders of the saves that it acknowledges.
+
+Stand-ins do this in groups that have never begun a [new era](../docs/design.md#when-too-much-is-lost).

@@ -1,6 +1,6 @@
 """Every way in which a network can drop, reorder and replay the packets between one caller and one server.
 
-The rules are those of `net/` and docs/connections.md. The network keeps every packet, and may deliver any of them at
+The rules are those of `net/` and docs/design.md. The network keeps every packet, and may deliver any of them at
 any time, or never. The server may lose its sessions, fill and free its disk, and bar the caller's key or admit it
 again. A rival may claim and save, and the caller may be forked between two requests. These must hold in every state:
 

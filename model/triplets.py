@@ -5,7 +5,7 @@ product's own rules. Honest holders take the versions in any order, judge them a
 answers. A rival, which may be one of the copies, gathers grants and chooses its base, and may write at any later time.
 
 Once a read has shown a version, no read or save may choose another. In the end ten holders must decide.
-A rival that is one of the copies waits for all ten before it gives a twin up. See docs/reading.md for when it cannot.
+A rival that is one of the copies waits for all ten before it gives a twin up. See docs/design.md for when it cannot.
 """
 
 import random

@@ -4,7 +4,7 @@
 
 **How it showed.** About 85 s after seven leavers had been struck off, one reading of `grid status` had one of 14 servers as `catching up`. Every file was read, and `doctor` found all ready a moment later.
 
-**Cause.** A roster that retires a server makes every holder join its slots again, [in turn](../../docs/membership.md#generations) and over minutes. A holder is no witness during its own join, and says so.
+**Cause.** A roster that retires a server makes every holder join its slots again, [in turn](../../docs/design.md#generations) and over minutes. A holder is no witness during its own join, and says so.
 The case takes one reading inside that time, and counts any such server as stuck.
 
 **How that was shown.** The case ran on real processes with every server asked ten times a second for 150 s, before and after the latest fixes.

@@ -1,6 +1,6 @@
 """Rounds of faults on a local grid, aimed at the holders of one file at a time.
 
-Disks forget as much as docs/membership.md allows, and no more: three amid any other faults, or four while all other
+Disks forget as much as docs/design.md allows, and no more: three amid any other faults, or four while all other
 servers stay up. (A fifth could take the third share of a save that seven acknowledged.) The count starts again only
 when every server is ready and every file has been repaired. `outages` leaves the disks alone.
 

@@ -1,6 +1,6 @@
 """With seven witnesses in reach a read returns only a version that stays, and a second reader never sees less.
 
-A read is *firm* unless an exception in docs/reading.md may apply: it overlapped a spell in which more than three
+A read is *firm* unless an exception in docs/design.md may apply: it overlapped a spell in which more than three
 servers were harmed, or there are liars and it took the 3 s after which a reader trusts four holders.
 """
 

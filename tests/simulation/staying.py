@@ -1,7 +1,7 @@
 """Checking that what a read has shown stays, and the plot that tests it hardest.
 
 The history of calls does not say how many holders a read heard, and so which reads had that promise. So this
-looks on as devices choose versions. The exceptions are those of docs/reading.md.
+looks on as devices choose versions. The exceptions are those of docs/design.md.
 """
 
 import asyncio

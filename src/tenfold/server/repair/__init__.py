@@ -1,1 +1,1 @@
-"""Bringing every file back to ten shares, with no key and no agreement. docs/repair.md gives the outline."""
+"""Bringing every file back to ten shares, with no key and no agreement. docs/design.md gives the outline."""
