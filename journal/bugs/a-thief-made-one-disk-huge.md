@@ -16,3 +16,10 @@ On 40 simulated servers, one such roster cost several of a file's ten holders a 
 
 Quotas still use the capacities, since the thief can refuse every save anyway. A thief who steers all files to a few servers of a
 very large grid can still make a rare sample, which has four of them, too high.
+
+## A made-up key hid a lowering
+
+The same reading found a second way. A quota can stand in the list, under the first 12 bytes of the member's key, or in the roster
+itself, under the whole key. To find what was lowered, servers merged both by those 12 bytes. So a thief could lower a member's quota
+and add a made-up key with the same start and the former amount. That entry won the merge, and no lowering was noted.
+The list and the roster's own quotas are now compared apart, each by the keys under which they are looked up.

@@ -54,6 +54,17 @@ def test_a_roster_that_drops_the_list_of_quotas_lowers_them_too():
     assert (book.quota_of(ANN, 100), book.quota_for_history(ANN, 100, 0)) == (100, 900)
 
 
+@pytest.mark.parametrize("place", ["list", "roster"])
+def test_a_made_up_key_with_a_members_id_does_not_hide_that_their_quota_is_lowered(place):
+    book, decoy = servers_book(), {ANN[:-1] + b"?": 900}
+    set_quotas(book, {ANN: 900})
+    book.lowerings = {}
+    assert book.take_roster(book.roster.amended(quotas=({ANN: 1} if place == "roster" else {}) | decoy).sign(FIRST))
+    if place == "list":
+        set_quotas(book, {ANN: 1})
+    assert (book.quota_of(ANN, 100), book.quota_for_history(ANN, 100, 0)) == (1, 900)
+
+
 def test_a_flood_of_lowerings_crowds_none_out_and_is_remembered_in_bounded_room():
     book = servers_book()
     set_quotas(book, {ANN: 900})
