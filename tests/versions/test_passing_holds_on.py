@@ -10,14 +10,16 @@ from tenfold.admin import holdups
 from tenfold.admin.overview import state_of
 from tenfold.protocol.file.holding import HOLD_DAYS
 from tenfold.protocol.wire.history_messages import GetKept
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
 from tenfold.server.history import mending
 from tenfold.server.history.space import NoRoomError, Space
+from tenfold.server.membership.adopting import Adoption
 from tests.history.convergence import eventually
 from tests.repair.test_leaving import has_left, leave, publish, status
 from tests.versions.helpers import kept_bytes, later, on_device, settled
 from tests.versions.holding import limit, set_time, today
 from tests.versions.test_handing_over import see_off
+from tests.versions.test_restoring_held import midnight
 from tests.versions.thieves import ERASURES, LIES, SPOILS, Thief, at_midnight, backdate, corrupt, hide
 
 
@@ -298,6 +300,42 @@ async def test_holds_come_home_from_stand_ins_that_took_the_thiefs_writes(world,
     for server in honest[3:6]:
         server.kill()
     assert await at_midnight(world, file.cap, night) == text
+
+
+async def saved_to_stand_ins_alone(world, grid):
+    """And to three liars. A thief deletes the file after midnight, and the slots go back before any repair."""
+    world.patches.enter_context(mock.patch.object(Adoption, "is_large", mock.AsyncMock(return_value=True)))
+    file = await grid.create(b"first")
+    honest, holders = await honest_holders(world, file, hide), world.holders(file)
+    await set_time(world, grid, 36)
+    for server in honest[:4]:
+        server.kill()
+    await world.until(lambda: set(honest[:4]).isdisjoint(world.holders(file)))
+    no_repair = world.hold(Look, GetKept, sources=world.servers)
+    missing = world.hold(Write, Announce, targets=honest[4:])
+    await file.replace(b"second")
+    missing.lift()
+    await later(world, 1, reviewed=False)
+    await Thief(world, grid).delete(file.cap, None)
+    for server in honest[:4]:
+        server.start()
+    await world.until(lambda: world.holders(file) == holders, 600)
+    return file, no_repair
+
+
+@on_device(servers=14, group_bits=0, converges=False)
+async def test_a_hold_comes_home_from_four_stand_ins_that_have_handed_their_slots_back_together(world, grid):
+    file, no_repair = await saved_to_stand_ins_alone(world, grid)
+    no_repair.release()
+    await asyncio.sleep(120)
+    assert await at_midnight(world, file.cap, today(grid)) == b"second"
+    assert not any(map(kept_bytes, set(world.servers) - set(world.holders(file))))
+
+
+@on_device(servers=14, group_bits=0, converges=False)
+async def test_a_device_reads_a_hold_that_stand_ins_have_yet_to_pass_back(world, grid):
+    file, _ = await saved_to_stand_ins_alone(world, grid)
+    assert await (await file.revision(at=midnight(grid))).read() == b"second"
 
 
 @on_device(group_bits=2, converges=False)

@@ -51,6 +51,9 @@ class HeldLists(Lists):
         spans = [self._spans(version) for version in {*self.offers, *self.current}]
         if any(its and (len(its) < len(self.clocks_s) or len({*its}) > 1) for its in spans):
             await self.ask_all(self.holders.servers)  # The first seven may have only one honest witness among them.
+        if self._former:  # Stand-ins hand their slots back first, and their holds afterwards.
+            await self.ask_all(self.holders.servers)
+            await self.ask_all([key for key, count in self._former.items() if count > LIARS])
         for version, copies in self.current.items():
             for key, copy in copies.items():
                 is_below = not current or current.deleted or (copy.sequence, version) < current.version

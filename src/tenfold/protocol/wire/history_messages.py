@@ -104,7 +104,7 @@ class KeptVersions(Message):
     is_behind: bool = False
     """It may have yet to fetch some, or is no holder. So its list does not show that a version is gone."""
     former: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_FORMER)] = ()
-    """If it is behind or lists none, the former holders who may have them."""
+    """If it is behind or lists none, the former holders who may have them. A device that asks for holds gets all."""
     arrivals: Annotated[tuple[tuple[int, Amount], ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
     """The signed times that were far out when their saves came, each with how many seconds ago that was."""
     current: Annotated[tuple[Current, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()

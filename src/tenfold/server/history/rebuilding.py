@@ -150,7 +150,7 @@ class Rebuilder:
         others = *seat.holders, *self._membership.former(index)
         await lists.ask_all(givers)
         await (lists.gather(state.head, others) if state.head else lists.ask_all(others))
-        await lists.gather_holds(others)
+        await lists.gather_holds(others, self._membership.all_former(index))
         is_dated = await self._dating.date(lists)
         if is_dated and lists.has_quorum and self._store.head(index).high == state.high:
             self._dating.late.discard(index)
@@ -469,7 +469,7 @@ class Rebuilder:
         async def pooled(own: list[Source]) -> Source:
             if not lists.to_adopt(header.id).last:
                 return borrowed(named.side, share, {share: own})
-            await lists.ask_all(self._membership.former(header.index))
+            await lists.ask_all(self._membership.all_former(header.index))
             others = await lenders_elsewhere(lists, header)
             found = borrowed(named.side, share, {**others, share: [*own, *others.get(share, ())]})
             return found._replace(records=partial(in_turn, found.records))

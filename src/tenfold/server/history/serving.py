@@ -83,6 +83,8 @@ class KeptReads:
         if len(versions) > MAX_LISTED:  # A thief's versions, which saw only later midnights, must crowd none out.
             versions.sort(key=lambda one: (one.nights.ends_s <= now_s, one.nights.first, -one.sequence))
         former = self._membership.former(request.index) if is_behind or not listed else ()
+        if with_held and request.proof:  # A hold may be on its way here without this server's knowing.
+            former = self._membership.all_former(request.index)
         arrivals = self._holds.arrivals.get(request.index, {}) | kept.stored.arrivals
         ages = tuple((time_us, now_s - at_s) for time_us, at_s in arrivals.items() if at_s <= now_s)
         current = tuple(Current(*c.header.version, c.share, c.day) for c in state.copies[: MAX_LISTED * with_held])

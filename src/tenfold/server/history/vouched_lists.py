@@ -59,7 +59,14 @@ class VouchedLists(Lists):
         offers = (found[version] for found in (self.holds, self.offers) if version in found)
         return Offer(version, {key: one for offer in offers for key, one in offer.by_server.items()}, self.asked_s)
 
-    async def gather_holds(self, also: Iterable[bytes]) -> None:
-        """Waits for the last holders too, if their answers could add a midnight."""
+    async def gather_holds(self, also: Iterable[bytes], former: Iterable[bytes]) -> None:
+        """Waits for the last holders too, if their answers could add a midnight.
+
+        If one to three list a midnight, the rest of the four may be stand-ins that have handed their slots back. Each
+        offers its copy only to its own successor, so all `former` holders are asked.
+        """
         if any(vouching.falls_short(self.vouched(one), self.possible(one), self.asked_s) for one in self.holds):
             await self.ask_all((*self.holders.servers, *also))
+        listed = ((self.vouched(one), nights) for one in self.holds for nights in set(self.listed(one)))
+        if any(vouching.falls_short(*pair, self.asked_s) for pair in listed):
+            await self.ask_all(former)
