@@ -12,7 +12,7 @@ import traceback
 from functools import partial
 
 from tests.history.record import EDITS, Violation
-from tests.simulation import commuting, copies, crowds, schedule
+from tests.simulation import commuting, copies, crowds, lateness, schedule
 from tests.simulation.planted import BUGS
 
 KINDS = {
@@ -20,7 +20,9 @@ KINDS = {
     "crowds": crowds.run_schedule,
     "copies": copies.run_schedule,
     "commuting": commuting.run_schedule,
+    "late": lateness.run_schedule,
     "plain-upgrading": partial(schedule.run_schedule, upgrading=True),
+    "late-upgrading": partial(lateness.run_schedule, upgrading=True),
     "copies-upgrading": partial(copies.run_schedule, upgrading=True),
 }
 
@@ -28,12 +30,16 @@ KINDS = {
 def kinds_of(seed):
     """A seed that ends in 7 has copied devices. In 99, volunteers come and go, slowly. In 3, it is also a crowd.
 
+    Those that end in 5 and 8 also run with late servers.
     A fifth also run on a grid that has not yet enabled the newest protocol, with files from before history.
     """
     if seed % 100 == 99:
         return ("commuting",)
-    kinds = {3: ("plain", "crowds"), 7: ("copies",)}.get(seed % 10, ("plain",))
-    return (*kinds, f"{kinds[0]}-upgrading") if seed // 100 % 10 in (4, 8) else kinds
+    kinds = {3: ("plain", "crowds"), 5: ("plain", "late"), 7: ("copies",), 8: ("plain", "late")}.get(
+        seed % 10, ("plain",)
+    )
+    upgrading = [name for kind in kinds if (name := f"{kind}-upgrading") in KINDS]
+    return (*kinds, *upgrading) if seed // 100 % 10 in (4, 8) else kinds
 
 
 def summarise(run):

@@ -38,6 +38,15 @@ def test_random_schedules_with_old_files_amid_an_upgrade_keep_the_promises(kind,
         assert not violations, f"python -m tests.simulation --seed {seed} --kind {name}\n{violations[0]}"
 
 
+@pytest.mark.parametrize(
+    ("kind", "first"), [("late", 0), ("late", BATCH), ("late", 2 * BATCH), ("late-upgrading", 400)]
+)
+def test_random_schedules_with_late_servers_keep_the_promises(kind, first):
+    for seed in range(first, first + BATCH):
+        _, violations = KINDS[kind](seed)
+        assert not violations, f"python -m tests.simulation --seed {seed} --kind {kind}\n{violations[0]}"
+
+
 def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
     program = (
         "import sys; from tests.simulation.schedule import run_schedule\n"

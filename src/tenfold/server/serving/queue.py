@@ -12,7 +12,8 @@ leave, so work that has begun never waits for a long batch of new work. Then:
    on the files that cannot be saved without it.
 
 A file's later writes are built on those that were put off, so each waits a moment for its notice too. If that does not
-come, this server is needed, and stores them all. To store a write late is the same as to have received it late.
+come, this server is needed, and stores them all. It does the same if a device repeats a notice that was put off.
+To store a write late is the same as to have received it late.
 """
 
 import asyncio
@@ -83,6 +84,10 @@ class Waiting(Struct, eq=False):
     def round(self) -> Round:
         return self.caller, self.file, self.sequence
 
+    @property
+    def kept_bytes(self) -> int:
+        return self.length + (self.notice.length if self.notice else 0) + _ENTRY_BYTES
+
 
 class _Lane:
     """Callers take turns, and each one's requests keep their order."""
@@ -115,7 +120,10 @@ class Queue:
         self._count = 0
         """Of the requests in those lanes."""
         self._needed: dict[bytes, deque[Waiting]] = {}
-        """The same, for files whose last write has waited for its notice in vain."""
+        """The same, for files whose last write has waited for its notice in vain. These files take turns.
+
+        A file that is in both has its earlier writes here.
+        """
         self._rounds: dict[Round, Waiting] = {}
         self._claims: dict[Round, None] = {}
         """The latest that have had their turn."""
@@ -157,7 +165,7 @@ class Queue:
 
     def _attach(self, notice: Waiting, write: Waiting) -> None:
         write.notice, write.followed_at, notice.arrived_at = notice, notice.arrived_at or 0.0, None
-        if write.arrived_at is None and write.file in self.put_off:
+        if write in self.put_off.get(write.file, ()):
             self._answer_early(write)
 
     def _wake(self) -> None:
@@ -186,7 +194,10 @@ class Queue:
             return is_owing
         lane = next(one for one in self._turns if one.by_payer or (one is self._begun and self._needed))
         if lane is self._begun and self._needed:
+            file = next(iter(self._needed))
             self._store_next(self._needed)
+            if line := self._needed.pop(file, None):
+                self._needed[file] = line
         if lane.by_payer:
             self._count -= 1
             self._sort(lane.take())
@@ -196,11 +207,14 @@ class Queue:
         kind, file, arrived_at = type(waiting.request), waiting.file, waiting.arrived_at or 0.0
         if kind is Propose and waiting.followed_at < math.inf:
             waiting.caller.turn_away(waiting)
+        elif kind is Announce and self._was_put_off(waiting):
+            self._need(file)
+            self._keep(waiting, self._needed[file])
         elif kind is not Write:
             self._run(waiting)
-        elif file in self._needed:
+        elif self._is_still_needed(file):
             self._keep(waiting, self._needed[file])
-        elif file in self.put_off or self.now() > 2 * waiting.followed_at - arrived_at + NEEDLESS_S:
+        elif self._owes(file) or self.now() > 2 * waiting.followed_at - arrived_at + NEEDLESS_S:
             self._keep(waiting, self.put_off.setdefault(file, deque()))
             if waiting.notice:
                 self._answer_early(waiting)
@@ -209,6 +223,24 @@ class Queue:
                 asyncio.get_running_loop().call_later(max(0.0, wait_s), self._end_wait, waiting)
         else:
             self._run(waiting)
+
+    def _owes(self, file: bytes) -> bool:
+        return file in self.put_off or file in self._needed
+
+    def _is_still_needed(self, file: bytes) -> bool:
+        """The notice of a write that has not been answered shows that seven others save the file again."""
+        if file in self.put_off or file not in self._needed:
+            return False
+        return not any(write.notice and not write.is_answered for write in self._needed[file])
+
+    def _was_put_off(self, notice: Waiting) -> bool:
+        line = itertools.chain(self._needed.get(notice.file, ()), self.put_off.get(notice.file, ()))
+        return any(write.is_answered and write.round == notice.round for write in line)
+
+    def _need(self, file: bytes) -> None:
+        if file in self.put_off:
+            self._needed.setdefault(file, deque()).extend(self.put_off.pop(file))
+            self._wake()
 
     def _keep(self, write: Waiting, line: deque[Waiting]) -> None:
         write.arrived_at = None
@@ -219,8 +251,8 @@ class Queue:
         write.caller.turn_away(write)
         write.caller.turn_away(write.notice)
         line = self.put_off[write.file]
-        if len(line) <= MAX_PUT_OFF_WRITES and self._room.has_room(write.caller.payer, write.length + _ENTRY_BYTES):
-            self._room.take(write.caller.payer, write.length + _ENTRY_BYTES)
+        if len(line) <= MAX_PUT_OFF_WRITES and self._room.has_room(write.caller.payer, write.kept_bytes):
+            self._room.take(write.caller.payer, write.kept_bytes)
             write.request = replace(write.request, fallback=None)
         else:
             line.remove(write)  # Those before it would only delay the fetching of a later version.
@@ -229,8 +261,7 @@ class Queue:
 
     def _end_wait(self, write: Waiting) -> None:
         if not write.is_answered and write in self.put_off.get(write.file, ()):
-            self._needed[write.file] = self.put_off.pop(write.file)
-            self._wake()
+            self._need(write.file)
 
     def _store_next(self, files: dict[bytes, deque[Waiting]]) -> None:
         if line := files[file := next(iter(files))]:
@@ -243,7 +274,7 @@ class Queue:
 
     def _take_next(self, line: deque[Waiting]) -> Waiting:
         if (write := line.popleft()).is_answered:
-            self._room.take(write.caller.payer, -write.length - _ENTRY_BYTES)
+            self._room.take(write.caller.payer, -write.kept_bytes)
         return write
 
     def _run(self, waiting: Waiting) -> None:
