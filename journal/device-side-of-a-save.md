@@ -95,5 +95,5 @@ The aim was 0.7 of 0.7.0's. In the same runs, `python -m bench.field device pace
 | Paced | 4,678; 4,439; 4,635 | 5,181; 5,314; 5,064 | 1.12 |
 | Saturated | 2,979; 2,838; 3,070 | 3,323; 3,517; 2,999 | 1.12 |
 
-So it has risen. This release adds the day and the earlier authors to each header, notes every holder's clock, and times each round for its alarm, but the rise was not traced to those.
+So it has risen. This release adds the day and the earlier authors to each header, notes every holder's clock, and times each round for its alarm. [Counts and later runs](processor-time.md#what-080-added) put the rise nearer 4%.
 In the profile above no function of the saver has over 3% by itself. What stands in the way is 20 requests through a transport in Python: a third of the time, and the only part that one change could remove.

@@ -77,6 +77,26 @@ The last row shows no gain. Its other 14 servers and its devices shared six core
 The failures on two cores were new. Most of a request's wait used to come after it had been admitted, while its sync waited for the loop, and so the arc never saw it. Now the whole wait came first, and the arc closed on a queue that was only 0.1 s long.
 So it now narrows from 0.6 s. In the simulated run above with the second seed, that took saves' p99 from 2.7 to 1.7 s and failures from two to none, and their median from 468 to 650 ms.
 
+### With the last step
+
+Four rounds on the quiet machine, with three builds side by side that changed cores each round. `bench.field two-cores --largest 2000000 --seconds 21` had five cores, and seeds 1, 1, 2 and 2. `bench.overload --times 3 --files 10 --seconds 26` had three.
+The third build was a trial. In rounds 1 and 3 [a slice lasted 10 ms of processor time](patches/slices-by-processor-time.patch), and not of wall time. In rounds 2 and 4 every request passed the queue.
+
+| | 0.7.0 | Now | Longer slices, rounds 1 and 3 | No queue, rounds 2 and 4 |
+|---|---|---|---|---|
+| Two cores: failed | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0 | 0, 0 |
+| Saves' p99, s | 6.1, 5.2, 7.2, 8.8 | 7.7, 3.5, 6.2, 7.6 | 7.3, 6.5 | 4.4, 8.1 |
+| Saves' median, ms | 1,380, 1,164, 765, 1,192 | 1,338, 788, 931, 858 | 1,383, 980 | 913, 998 |
+| Reads' median, ms | 447, 331, 228, 422 | **769, 423, 404**, 410 | 797, 414 | 319, 445 |
+| One core: capacity, a second | 92, 128, 111, 118 | 90, 133, 127, 127 | 91, 121 | 121, 140 |
+| Three times that: served | 99, 70, 75, 92% | 92, 70, 69, 81% | 94, 76% | 80, 77% |
+| Queues gone after, s | 10.7, 6.7, 6.7, 8.5 | 8.1, 8.4, 5.2, 7.2 | 10.3, 10.2 | 9.2, 7.7 |
+
+The refusals on two cores are gone, and no capacity is lost. The earlier loss was measured over 4 s, and one build varies by more than that from round to round. So our guess that short slices make small syncs was not borne out: longer ones gained nothing, and drained later.
+Reads on two cores are slower in three rounds of four. The simulator predicted that from notices going first, but the two runs without the queue do not settle it.
+
+The targets for what is served and for the drain are missed in these runs. They differ from the earlier ones in the threshold, in their length and in the devices' cores, so the cause is not known. Ten times the capacity was not run again.
+
 ## Processor time
 
 A save still costs what it did in 0.7.0: 2,707 against 2,678 µs on a server, and 5,749 against 5,697 on a device, at 40 a second. One core took 2,101 and 1,807 durable writes a second, against 1,870 and 1,778. The aims were 0.7 times, and 3,000.

@@ -101,3 +101,40 @@ and this code 1,009 / 6,820 with 6 of 5,000 operations refused as overloaded.
 - A sync in a thread, as on any hard disk, adds 10 to 14% to a server's save.
 - After a stall on the event loop, key notes go through two tasks and a thread for up to a minute. That was a tenth of the main thread in one profile.
 - Three times bare needs a third less. Only a whole small write in native code, rules and store included, seems able to give that.
+
+## What 0.8.0 added
+
+One benchmark gave a device's save 1.12 times 0.7.0's time, and another 1.01. So we counted, with `cProfile`, `strace` and callgrind, over 100 or 200 paced saves.
+
+| For a save | 0.7.0 | 0.8.0, before the changes below |
+|---|---|---|
+| A device's Python calls: on loopback, two loads; 40 ms away | 1,563, 1,545; 1,706 | 1,621, 1,640; 1,737 |
+| Its instructions, in millions | 6.03 | 6.26 |
+| Its system calls | 107 | 109 |
+| A server's Python calls: at 33 a second; at 5, with more background work | 652; 959 | 687; 1,029 |
+| Its system calls, under `strace` at 8 a second | 77 | 55 |
+
+We had expected one piece of waste, and there is none. A device notes ten holders' clocks, signs a day, looks for earlier authors, checks for the trash and for a sibling process, and sets a shorter timer for the alarm. Each takes between 4 and 30 calls.
+A server adds the holds' accounts and the queue, and saves a signature and a thread hop. Its instructions could not be compared: callgrind gave 11 against 16 million, but under it the runs were long enough to take in different background jobs.
+
+| Change | Python calls saved by itself |
+|---|---|
+| A view's tenures are not compared with themselves | 36 |
+| A link that is owed nothing skips its deadlines | 30 |
+| No names are unveiled from an absent section | 3, and a hash |
+
+Together they took the instructions from 6.26 to 6.22 million, in one run that also had more wake-ups. That is too little to time.
+
+Two cuts that looked plain were not made. A save's 46 `getrandom` calls take 0.9 µs each when warm, which is under 1% in all, and a buffer would repeat nonces in a forked or restored process.
+Its 11 `getpid` calls take 0.3 µs each.
+
+Four rounds side by side on a quiet 32-core machine, with those changes and [the manual's commands](../docs/performance.md#processor-time), in µs:
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Loopback, paced: a server | 2,281; 2,402; 2,365; 2,140 | 2,559; 2,124; 2,220; 2,142 |
+| The device | 4,753; 4,971; 4,881; 4,381 | 5,568; 4,640; 4,701; 4,607 |
+| 40 ms away: the device, paced | 5,461; 5,307; 5,329; 5,125 | 5,848; 5,396; 5,467; 5,207 |
+| Back to back | 4,119; 3,457; 3,917; 3,740 | 4,263; 3,975; 4,292; 3,866 |
+
+A server costs what it did. A device that is 40 ms away costs more in all eight pairs, by 2 to 15%. **The aim of 0.7 is missed on both sides.**
