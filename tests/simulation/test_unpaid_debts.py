@@ -11,6 +11,7 @@ import pytest
 from bench.membership import is_renewed, revoke
 from tenfold.protocol.membership.succession import GRACE_S
 from tenfold.server.membership.adopting import Adoption
+from tests.simulation import blackouts
 from tests.simulation.test_early_votes import replaced_early, seat_of
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
@@ -95,3 +96,8 @@ async def test_a_stand_in_whose_sources_have_all_restarted_still_votes_on_new_fi
     await cold.append(b"er")
     assert world.clock() < began_s + 5
     assert not payments.begun_by and all(seat_of(server, file).debt for server in stand_ins)
+
+
+def test_a_random_run_of_blackouts_loses_no_save_and_no_held_version():
+    world, violations = blackouts.run_schedule(2)
+    assert not violations, world.story()

@@ -1,6 +1,7 @@
 """Holds, and the days of current copies, outlast emptied disks, hand-overs, stand-ins and growth."""
 
 import asyncio
+from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from tenfold.admin import holdups
 from tenfold.admin.overview import state_of
+from tenfold.errors import UnavailableError
 from tenfold.protocol.file.holding import HOLD_DAYS
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
@@ -16,6 +18,7 @@ from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.membership.adopting import Adoption
 from tests.history.convergence import eventually
 from tests.repair.test_leaving import has_left, leave, publish, status
+from tests.simulation.test_server_limits import known
 from tests.versions.helpers import kept_bytes, later, on_device, settled
 from tests.versions.holding import limit, set_time, today
 from tests.versions.test_handing_over import see_off
@@ -302,10 +305,10 @@ async def test_holds_come_home_from_stand_ins_that_took_the_thiefs_writes(world,
     assert await at_midnight(world, file.cap, night) == text
 
 
-async def saved_to_stand_ins_alone(world, grid):
+async def saved_to_stand_ins_alone(world, grid, rest=b""):
     """And to three liars. A thief deletes the file after midnight, and the slots go back before any repair."""
     world.patches.enter_context(mock.patch.object(Adoption, "is_large", mock.AsyncMock(return_value=True)))
-    file = await grid.create(b"first")
+    file = await grid.create(b"first!" + rest)
     honest, holders = await honest_holders(world, file, hide), world.holders(file)
     await set_time(world, grid, 36)
     for server in honest[:4]:
@@ -313,7 +316,7 @@ async def saved_to_stand_ins_alone(world, grid):
     await world.until(lambda: set(honest[:4]).isdisjoint(world.holders(file)))
     no_repair = world.hold(Look, GetKept, sources=world.servers)
     missing = world.hold(Write, Announce, targets=honest[4:])
-    await file.replace(b"second")
+    await (file.write(0, b"second") if rest else file.replace(b"second"))
     missing.lift()
     await later(world, 1, reviewed=False)
     await Thief(world, grid).delete(file.cap, None)
@@ -336,6 +339,14 @@ async def test_a_hold_comes_home_from_four_stand_ins_that_have_handed_their_slot
 async def test_a_device_reads_a_hold_that_stand_ins_have_yet_to_pass_back(world, grid):
     file, _ = await saved_to_stand_ins_alone(world, grid)
     assert await (await file.revision(at=midnight(grid))).read() == b"second"
+
+
+@known("a device takes a held version that it cannot fetch for a failed save")
+@on_device(servers=14, group_bits=0, converges=False)
+async def test_a_held_edit_whose_other_chunks_are_yet_to_be_repaired_is_not_passed_over(world, grid):
+    file, _ = await saved_to_stand_ins_alone(world, grid, rest := world.random.randbytes(20_000))
+    with suppress(UnavailableError):
+        assert await (await file.revision(at=midnight(grid))).read() == b"second" + rest
 
 
 @on_device(group_bits=2, converges=False)
