@@ -83,7 +83,7 @@ A second review read those, the restored tests included, and ran none. It found 
 
 ## The changes after c074a357
 
-A third review, also made apart from the changes, read every change to an older file under `tests/` and `model/`, and ran the old form
+A third review, also made apart from the changes, read every change to an older file under `tests/` and `model/` up to 03f81679, and ran the old form
 of the doubtful ones. It found no loss of data and no wrong answer behind a weakened test.
 
 ### Weaker, and now restored
