@@ -81,7 +81,8 @@ async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fi
     filled = await theirs.append(b"more" * 50_000)
     assert await theirs.read() == data + b"more" * 50_000
     before, after = Header.parse(gapped.header), Header.parse(filled.header)
-    if after_s == 5 and short_ends is not False:  # By its short first part it hears of the rival early.
+    # By a short first part it hears of an early rival in time to leave no gap. Without one, that is up to chance.
+    if after_s == 5 and (short_ends is not False or before.plain):
         assert before.plain and after.plain
     else:
         assert after.chunks == before.chunks
