@@ -113,6 +113,7 @@ of the doubtful ones. It found no loss of data and no wrong answer behind a weak
 | Round trips in `test_directories_simulated`: 20 for 7 to remove a tree, 15 for 14 to move | The counts are still exact. They are the price of notices, and of a `once` edit that follows its file |
 | `repair/test_budget.py` | Votes now go before shares. While votes use the budget, repair is only required not to stop |
 | `tests/conftest.py` keeps a test's own connections from handing edits to each other | They stand for separate devices, and so still race |
+| `test_long_appends`, where a rival empties the file after 5 s and the first part is not short | It is looser: the append may now land without a gap, as it did in 2 of 8 seeds before these changes and does in 4 now. No promise requires a gap. The content and either layout are still checked |
 | The other removed `xfail`s, the models, `test_handbook`, `test_strangers`, `test_audits` and renamed patches | The assertions are the same or stronger |
 
 The shut-out writer's `xfail` in `versions/test_former_keys.py` is rightly gone, since that `unshare` is now refused. After a rename over the file or
