@@ -85,7 +85,7 @@ The same command with `--servers 30`, for 0.7.0 and for `3bbd017c`, which also h
 
 **These runs miss the targets of 2.5 / 3.0 floors and half of 0.7.0's slow saves, and show no gain in the wait.** The hard disks were 48 to 55% busy, against 62 to 68%. Reads' p99 was worse on every seed: 4.12 floors against 2.58, pooled.
 Starvation may not be the whole cause, and two guesses are untested. A log on flash is synced on the event loop, which then stands still whenever that disk stalls.
-And servers that are late now tell devices to hold back: 52% of the slowest saves had queued on their device, against 34%. The next step is this run on a quiet host, with `log = data` as a third build.
+And servers that are late now tell devices to hold back: 52% of the slowest saves had queued on their device, against 34%. On a quiet host, [a later build beat 0.7.0](where-the-time-goes.md#the-field-with-080) in saves and reads on every seed. That leaves both guesses open.
 
 ## Processor time
 

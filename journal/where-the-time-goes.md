@@ -83,3 +83,55 @@ The rows of phases count only saves that were confirmed, and holders that answer
 An earlier trace of 0.7.0 has the same questions for 15 servers on modelled home lines and hard disks, over 12,000 saves. A save took 214 / 412 ms, and bare servers that make the same rounds 167 to 195 / 315 to 339.
 A disk was 73% busy: 43 points flushing, 19 reading and 10 writing. A write took 1 ms to check and 20 to be answered, of which its own sync was 9. Of the slowest 1%, 27% had raced with their device's second process,
 13% with another household, 20% were behind a large save and 17% needed a claim. With key folders on the data's disk, a save took 260 / 508 ms.
+
+## The field with 0.8.0
+
+`c74af766` and 0.7.0 ran in turn, each alone on a quiet 32-core machine, with 0.7.0 first in each pair. Both ran under the newer benchmark, which models the key folders' disks:
+`python -m bench.field.pool --servers 30 --away 1 --mix aged --seconds 30 --seeds SEED --install VENV`. The seeds were new. No operation failed and no answer was wrong.
+No run was starved: at most 0.43% of packets were late, and the benchmark's limit is 1%. Cells are median / p99, and "withheld" is the processor time that the host kept back during a run of about 130 s.
+
+| Seed | Release | Floor, ms | A save, ms | In floors | Over 350 ms | A new device's first save, ms | Its first read, ms | A read, ms | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 8101 | 0.7.0 | 79 / 128 | 224 / 413 | 2.83 / 3.24 | 5.6% | 358 / 540 | 156 / 224 | 104 / 175 | 12 |
+| | 0.8.0 | 74 / 127 | 202 / 366 | 2.74 / 2.89 | 1.8% | 323 / 476 | 107 / 134 | 96 / 159 | 4 |
+| 8102 | 0.7.0 | 69 / 130 | 209 / 427 | 3.04 / 3.29 | 4.9% | 330 / 444 | 158 / 226 | 94 / 167 | 3 |
+| | 0.8.0 | 69 / 131 | 193 / 405 | 2.79 / 3.10 | 2.7% | 311 / 448 | 95 / 133 | 93 / 159 | 1 |
+| 8103 | 0.7.0 | 75 / 141 | 216 / 487 | 2.87 / 3.45 | 8.0% | 333 / 441 | 147 / 204 | 100 / 207 | 7 |
+| | 0.8.0 | 86 / 141 | 195 / 453 | 2.26 / 3.22 | 3.9% | 331 / 491 | 106 / 141 | 97 / 188 | 2 |
+| 8104 | 0.7.0 | 73 / 112 | 210 / 401 | 2.88 / 3.58 | 4.0% | 340 / 408 | 162 / 226 | 94 / 170 | 14 |
+| | 0.8.0 | 72 / 112 | 190 / 359 | 2.63 / 3.21 | 1.5% | 286 / 405 | 89 / 119 | 92 / 165 | 12 |
+| **Pooled** | 0.7.0 | 73 / 133 | 217 / 430 | 2.97 / 3.24 | 5.6% | 344 / 540 | 156 / 226 | 97 / 183 | |
+| | 0.8.0 | 73 / 133 | 196 / 399 | 2.69 / 2.99 | 2.4% | 313 / 491 | 101 / 141 | 94 / 169 | |
+
+Saves and reads were faster on every seed. Four things qualify that.
+
+- The pooled p99 of 2.99 floors is lower than that of three of the four runs. The target is 3.0, so it is not safely met.
+- Seed 8103's median of 2.26 floors owes much to its floor, which was 86 ms against 75 in the run before.
+- A new device's slowest first save was slower than 0.7.0's on two seeds. Each run had only 16 to 23 of them.
+- The host withheld more from 0.7.0 in every pair, though at most 0.4% of the 32 cores' time.
+
+At twice the load, the hard disks were 66 to 71% busy, against 78 to 80%. The whole machine used 1.00 to 1.05 times as much processor time as with 0.7.0.
+
+### What the slowest 1% waited for
+
+Each save counts once, under the first cause in the table that applies to it. Each release has 149 such saves.
+
+| Cause, in % of those saves | 0.7.0, pooled | Seeds 8101 to 8104 | 0.8.0, pooled | Seeds 8101 to 8104 |
+|---|---|---|---|---|
+| It met a rival | 26 | 28, 17, 22, 46 | 12 | 8, 23, 11, 28 |
+| It queued on its device | 11 | 8, 9, 19, 10 | 11 | 8, 9, 22, 3 |
+| It had to claim, which is a third round | 48 | 60, 57, 41, 28 | 58 | 75, 57, 46, 59 |
+| It took over 20 ms to fetch and build its version | 3 | 2, 6, 0, 0 | 6 | 5, 0, 5, 0 |
+| None of these: its two rounds were slow | 13 | 2, 11, 19, 15 | 12 | 5, 11, 16, 10 |
+
+| Mean ms in each step | The middle tenth: 0.7.0 | 0.8.0 | The slowest 1%: 0.7.0 | 0.8.0 |
+|---|---|---|---|---|
+| Queued on the device | 3 | 2 | 76 | 62 |
+| Fetching and building | 1 | 1 | 8 | 10 |
+| The claim | 0 | 0 | 97 | 94 |
+| The write | 101 | 95 | 190 | 157 |
+| The notice | 112 | 97 | 141 | 141 |
+| Yielding to a rival | 0 | 0 | 3 | 1 |
+
+**What stands in the way.** A typical save is its two rounds and almost nothing else, and each takes 1.3 floors. A median of 2.5 floors needs each to be about 7 ms shorter.
+Most of the gain at the median is in the notice, which now [waits for one sync](one-sync-a-round.md). In the tail, rivals' share has halved, and the claim leads. Granting claims without a sync would shorten that round, but the model did not bear it out.
