@@ -17,3 +17,6 @@ Their welcomes also pushed its public address out of the ten that it remembers. 
 **Cost.** About 90 bytes a second for a closed server, by reckoning.
 
 **Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`, `tests/homes/test_closed_servers.py`
+
+**Its test failed in one run of ten, for another reason.** The member could not join. The narrower rule for [inside addresses](new-address-taken-for-an-inside-one.md) was suspected first, and then the new marker for invitations.
+But in all three failures the invitation named seven of the eight closed servers. It had been printed before they knew that they were closed, and 8 of the 120 ways to choose seven leave out both open ones. The lab now prints the code again for each try, as a keeper would.
