@@ -19,6 +19,6 @@ Their welcomes also pushed its public address out of the ten that it remembers. 
 **Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`, `tests/homes/test_closed_servers.py`
 
 **Its test failed in one run of ten, for another reason.** The member could not join. The narrower rule for [inside addresses](new-address-taken-for-an-inside-one.md) was suspected first, and then the new marker for invitations.
-But in all three failures the invitation named seven of the eight closed servers. It had been printed before they knew that they were closed, and 8 of the 120 ways to choose seven leave out both open ones. The lab now prints the code again for each try, as a keeper would.
+But in all three failures the invitation named seven of the eight closed servers. It had been printed before they knew that they were closed, and 8 of the 120 ways to choose seven leave out both open ones. Printing the code again for each try mended the test, but a review found that this hid the bug. Now, if only a few servers answer the keeper, a code names those first.
 
 With that mended, 2 of 26 runs side by side failed at the step that the test is about: the restarted server was not up after 60 s. It announced no new address in either, so it had not withdrawn its inside address. That is a second cause of the first symptom, and it is still unknown.

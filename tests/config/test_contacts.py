@@ -1,18 +1,16 @@
-"""Which servers a code names."""
+"""Which servers a member's code names."""
 
-from msgspec.structs import replace
-
-from tenfold.config.cooperative import Cooperative
 from tenfold.config.invitations import Invitation
-from tenfold.protocol.membership.addresses import AddressBook
-from tests.keepers.test_commands import run  # noqa: F401
+from tenfold.format.deed import Role
+from tests.live_grid import LiveGrid, tenfold
 
 
-def test_every_code_has_the_server_that_is_listed_by_name_since_a_name_can_follow_it(run, tmp_path):  # noqa: F811
-    run("coop", "invite", "Ida")
-    with Cooperative.open(tmp_path / "cooperative") as keeper:
-        keys, roster = keeper.member_invitation("Ida").keys, keeper.roster
-    for named in roster.servers:
-        servers = tuple(replace(one, address="barn.example:7310") if one is named else one for one in roster.servers)
-        code = Invitation.for_member(keys, AddressBook(replace(roster, servers=servers)))
-        assert "barn.example:7310" in dict(code.contacts).values()
+def test_a_code_names_the_only_servers_that_answer(tmp_path):
+    with LiveGrid(tmp_path / "grid") as grid:
+        grid.kill(*range(2, 10))
+        (table := tmp_path / "members.csv").write_text("name\n" + "".join(f"Member {n}\n" for n in range(40)))
+        rows = tenfold("coop", "invite", "--table", table, "--dir", grid.folder / "cooperative").text.splitlines()
+        answering = {server.address for server in grid.servers[:2]}
+    assert len(rows) == 41
+    for row in rows[1:]:
+        assert answering <= {address for _, address in Invitation.parse(row.split(",")[-1], Role.MEMBER).contacts}

@@ -190,14 +190,8 @@ class Lab:
     def member(self, home):
         """In a home, or in a new one of that kind."""
         home = Home(self, home) if isinstance(home, str) else home
-        self.keeper.tenfold("coop", "invite", home.name)
-
-        def join():
-            """A code that is printed before the servers know whether they are closed may name no open one."""
-            code = self.keeper.tenfold("coop", "code", home.name).encode()
-            return home.tenfold("join", "-", stdin=code, code=None)
-
-        wait_for(join, 120)
+        code = self.keeper.tenfold("coop", "invite", home.name).encode()
+        wait_for(lambda: home.tenfold("join", "-", stdin=code, code=None), 120)
         return home
 
     def states(self, member):

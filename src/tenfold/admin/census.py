@@ -77,6 +77,8 @@ class Census:
         self._links = Links(self._host, identity)
         self._pacing, self._knocking = Pacing(), Pacing(FEWEST)
         self._answered_at, self._began_at = 0.0, self._host.now()
+        self.few_reached: set[bytes] = set()
+        """The servers that answered `newer_moves`, if only a few did."""
         self.nameless: set[bytes] = set()
         """The servers that could not be asked, for want of a name server. They may well be up."""
         self.resting: set[bytes] = set()
@@ -245,6 +247,7 @@ class Census:
                         _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
         finally:
             await stop(asking)
+        self.few_reached = {server.key for server in answering} if len(answering) <= LIARS else set()
         if sum(term > book.roster.term for term in terms) > LIARS:
             raise RefusedError(
                 "nothing was changed: the servers follow a later keeper, so this folder's key is of no use"

@@ -130,17 +130,19 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
 @asynccontextmanager
 async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]:
     """The cooperative, once it has heard which servers have moved or are closed. With no answer it goes on."""
+    reached: set[bytes] = set()
     if getattr(arguments, "status", None):
         moves: list[Move] | None = _read_overview(arguments.status).signed_moves()
     else:
         with Cooperative.open(arguments.dir) as cooperative:
             identity, book = cooperative.identity(), cooperative.book
         with closing(Census(identity)) as census:
-            moves = await census.newer_moves(book)
+            moves, reached = await census.newer_moves(book), census.few_reached
         if moves is None:
             print("No server answered. If some have moved or closed lately, add --status FILE.", file=sys.stderr)
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.learn(moves or [])
+        cooperative.reached = reached
         yield cooperative
 
 

@@ -79,6 +79,8 @@ class Cooperative:
         self.members = Members(members)
         self.book = read_book(path, roster, raw)
         self.ids = MemberIds(roster)
+        self.reached: set[bytes] = set()
+        """If only a few servers have just answered, those. A member's code names one of them."""
         self._signer = signer
 
     @classmethod
@@ -259,7 +261,7 @@ class Cooperative:
         if serial:
             former = tuple(self._device_seed(member.key, one) for one in _former_serials(self.roster, member.key))
             keys = replace(keys, device_seed=self._device_seed(member.key, serial), former_seeds=former)
-        return Invitation.for_member(keys, self.book)
+        return Invitation.for_member(keys, self.book, self.reached)
 
     def new_ids(self, members: Sequence[Member]) -> dict[Member, bytes]:
         """For those of them whom a former keeper invited, and who are not revoked."""

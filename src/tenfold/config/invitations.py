@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections.abc import Container
 
 import msgspec
 
@@ -37,9 +38,9 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
         return cls(keys, roster=book.file(), moves=moves)
 
     @classmethod
-    def for_member(cls, keys: Keys, book: AddressBook) -> "Invitation":
+    def for_member(cls, keys: Keys, book: AddressBook, reached: Container[bytes] = ()) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
-        contacts = tuple((server.signing_key, server.address) for server in _contacts(keys, book))
+        contacts = tuple((server.signing_key, server.address) for server in _contacts(keys, book, reached))
         roster = book.roster
         return cls(
             keys, contacts, succession=(roster.term, roster.successions[-1].digest) if roster.successions else None
@@ -79,14 +80,17 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
         return encode_code(msgspec.msgpack.encode(self))
 
 
-def _contacts(keys: Keys, book: AddressBook) -> list[ServerEntry]:
-    """Open servers, and first the likeliest to stay: those that have never moved, by name. Each key has its own."""
+def _contacts(keys: Keys, book: AddressBook, reached: Container[bytes] = ()) -> list[ServerEntry]:
+    """Open servers, and first the likeliest to stay: those that have never moved, by name. Each key has its own.
 
-    def rank(server: ServerEntry) -> tuple[bool, tuple[bool, bool], bytes]:
+    Those that have been `reached` are known to be open, since a new server takes seconds to find out that it is closed.
+    """
+
+    def rank(server: ServerEntry) -> tuple[tuple[bool, bool], tuple[bool, bool], bytes]:
         is_closed = bool(introducers_of(server)) or CLOSED in server.handicaps
         has_moved = server.address != book.roster.by_key[server.key].address
         return (
-            is_closed,
+            (is_closed, server.key not in reached),
             (has_moved, bool(_NUMERIC.fullmatch(server.address))),
             hashlib.sha256(salt + server.key).digest(),
         )
