@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from bench.localgrid import LocalGrid, fresh_grid
-from bench.scale import followers, grids, workers
+from bench.scale import filling, followers, grids, workers
 from bench.scale.faults import Faults
 from bench.scale.plan import Plan, found, lay_out_servers, write_plan
 from bench.scale.scenarios import SCENARIOS, Phase, phases_of
@@ -75,6 +75,15 @@ def plan(options: argparse.Namespace) -> None:
 
 def serve(options: argparse.Namespace) -> None:
     LocalGrid(options.dir).command("start", *range(lay_out_servers(options.plan, options.host, options.dir)))
+
+
+def add_fillers(options: argparse.Namespace) -> None:
+    (grid := LocalGrid(options.dir)).command("down")
+    filling.fill(grid, options.plan, options.shares)
+
+
+def resume(options: argparse.Namespace) -> None:
+    (grid := LocalGrid(options.dir)).command("start", *range(len(grid.servers)))
 
 
 def populate(options: argparse.Namespace) -> Tally:
@@ -171,6 +180,8 @@ _COMMANDS = {
     follow: ("a busy file on ten servers on this machine", "--followers --appends --processes --scratch"),
     plan: ("found a cooperative for several machines", f"--plan --hosts --first-port {_SIZE}"),
     serve: ("start this machine's servers", "--plan --host --dir"),
+    add_fillers: ("stop them, and give each its filler files", "--plan --dir --shares"),
+    resume: ("start them again", "--dir"),
     populate: ("create this machine's part of the files", "--plan --dir --machine --machines"),
     load: ("run this machine's devices", f"{_SCENARIO} --plan --dir --machine --machines --at"),
     faults: ("hit and measure this machine's servers", f"{_SCENARIO} --plan --dir --at"),
@@ -182,7 +193,7 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m bench.scale", description=__doc__)
     commands = parser.add_subparsers(required=True)
     for command, (summary, names) in _COMMANDS.items():
-        subparser = commands.add_parser(command.__name__, help=summary)
+        subparser = commands.add_parser(command.__name__.replace("_", "-"), help=summary)
         subparser.set_defaults(command=command)
         for name in names.split():
             subparser.add_argument(name, **_OPTIONS[name])

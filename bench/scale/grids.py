@@ -35,9 +35,7 @@ def make_template(folder: Path, servers: int, shares: int, populate: Callable[[L
         populate(grid)
     finally:
         grid.command("down")
-    started = time.monotonic()
-    fill(grid, shares)
-    print(f"added {shares:,} shares to each server in {time.monotonic() - started:.0f} s", file=sys.stderr)
+    fill(grid, folder, shares)
     (folder / _DONE_FILE).touch()
 
 

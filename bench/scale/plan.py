@@ -4,6 +4,7 @@ import hashlib
 import heapq
 import os
 import random
+import time
 from functools import cached_property
 from pathlib import Path
 
@@ -32,6 +33,8 @@ class Plan(msgspec.Struct, dict=True):
     """Files and devices are dealt to this many processes. A file's history is recorded on one clock."""
     members: list[Keys]
     roster: bytes
+    made_s: int = 0
+    """The time of day from which filler files are dated."""
 
     @classmethod
     def load(cls, folder: Path) -> "Plan":
@@ -88,7 +91,7 @@ def write_plan(folder: Path, files: int, devices: int, processes: int) -> Plan:
     """Invite a member for each device to the cooperative in `folder`."""
     with Cooperative.open(Layout(folder).cooperative) as cooperative:
         members = [cooperative.invite(f"member-{number}", _QUOTA_BYTES).keys for number in range(devices)]
-    plan = Plan(os.urandom(16), files, processes, members, cooperative.roster_raw)
+    plan = Plan(os.urandom(16), files, processes, members, cooperative.roster_raw, int(time.time()))
     (folder / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
     return plan
 
