@@ -21,4 +21,12 @@ Their welcomes also pushed its public address out of the ten that it remembers. 
 **Its test failed in one run of ten, for another reason.** The member could not join. The narrower rule for [inside addresses](new-address-taken-for-an-inside-one.md) was suspected first, and then the new marker for invitations.
 But in all three failures the invitation named seven of the eight closed servers. It had been printed before they knew that they were closed, and 8 of the 120 ways to choose seven leave out both open ones. Printing the code again for each try mended the test, but a review found that this hid the bug. Now, if only a few servers answer the keeper, a code names those first.
 
-With that mended, 2 of 26 runs side by side failed at the step that the test is about: the restarted server was not up after 60 s. It announced no new address in either, so it had not withdrawn its inside address. That is a second cause of the first symptom, and it is still unknown.
+With that mended, 2 of 26 runs side by side failed at the step that the test is about: the restarted server was not up after 60 s. It announced no new address in either, so it had not withdrawn its inside address. That was a second cause of the first symptom.
+
+**The second cause was in the closed servers.** With twelve copies side by side, the restarted server was up after either 4 s or 19 to 30 s, and it took long whenever its restart had taken over 2 s.
+A trace showed that only some of the eight had opened a flow again. The others had given it up, asked the dead introducer, since that had failed longer ago, and gone to sleep.
+The sleep was the gap of their search for a *second* introducer, which doubles up to ten minutes, and losing the first did not shorten it. Their heartbeats showed the server back, but that woke only a flow in use.
+The first guess, that it again forgot its own address, was wrong.
+
+Now losing an introducer begins the gaps anew, and a server that lacks one asks a fellow as soon as heartbeats show it back. Such fellows are asked after the usual candidates, or two liars could keep their places by pretending to restart.
+Sending to the last introducers every 4 s for ever would have mended this test too, but not the case in which the other open server returns.

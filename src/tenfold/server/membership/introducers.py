@@ -2,14 +2,17 @@
 
 It takes the two open servers that answer first, in different zones if it can. One that stops answering is replaced.
 One may also answer and yet pass no calls on, so now and then the server has a peer call it through each.
+
+While it has fewer than two it goes on searching, ever less often. A fellow that heartbeats show to be back is asked
+at once: until then it cannot call this server, and so may be unable to catch up.
 """
 
 import asyncio
-import contextlib
 import math
 from collections.abc import Callable, Collection
 
 from tenfold.base.tasks import stop, until_one_ends
+from tenfold.base.waiting import wait
 from tenfold.net.flows import Flows
 from tenfold.net.introductions import KEEP_S
 from tenfold.net.names import Endpoint
@@ -37,12 +40,19 @@ class Introducers:
         self._local, self._flows, self._fellows, self._on_change = local, flows, fellows, on_change
         self._failed_at: dict[bytes, float] = {}
         self._restarts: dict[bytes, asyncio.Event] = {}
+        self._returned: dict[bytes, None] = {}
+        """Those that have come back since they were last asked."""
+        self._wake = asyncio.Event()
         self._first_trial_s = TRIAL_S[0]
 
-    def note_restart(self, key: bytes) -> None:
-        """That server has forgotten its flows."""
+    def note_return(self, key: bytes) -> None:
+        """That server was away or has restarted, so it has forgotten its flows."""
         if key in self._restarts:
             self._restarts[key].set()
+        if self._is_fit(key):
+            self._returned[key] = None
+            if key not in self.chosen and len(self.chosen) < INTRODUCERS:
+                self._wake.set()
 
     async def run(self) -> None:
         """For as long as the server is closed. It begins with those of its last run, which callers still know."""
@@ -51,16 +61,18 @@ class Introducers:
         try:
             await self._choose(self._local.book.ways(self._local.key).introducers)
             while True:
+                self._wake.clear()
                 await self._choose(self._candidates())
-                using = {key: using.get(key) or asyncio.create_task(self._use(key)) for key in self.chosen}
+                # These come second, or liars could keep their places by pretending to restart.
+                await self._choose([key for key in reversed(self._returned) if key not in self.chosen][:CANDIDATES])
+                for key in [key for key in self.chosen if key not in using]:
+                    using[key] = asyncio.create_task(self._use(key))
+                    using[key].add_done_callback(lambda _: self._wake.set())
                 self._on_change()
-                if using:
-                    wait_s = gap_s if len(using) < INTRODUCERS else None
-                    await asyncio.wait(using.values(), timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-                else:
-                    await asyncio.sleep(gap_s)
-                gap_s = SEARCH_S[0] if len(using) == INTRODUCERS else min(2 * gap_s, SEARCH_S[1 + bool(using)])
-                for key in [key for key, task in using.items() if task.done()]:
+                await (wait(self._wake, gap_s) if len(using) < INTRODUCERS else self._wake.wait())
+                failed = [key for key, task in using.items() if task.done()]
+                gap_s = SEARCH_S[0] if failed else min(2 * gap_s, SEARCH_S[1 + bool(using)])
+                for key in failed:
                     using.pop(key).result()
                     del self.chosen[key]
                     self._failed_at[key] = self._local.host.now()
@@ -106,6 +118,7 @@ class Introducers:
 
     async def _keep(self, key: bytes) -> Endpoint | None:
         entry = self._local.book.find(key)
+        self._returned.pop(key, None)
         return await self._flows.keep(entry) if entry and self._is_fit(key) else None
 
     async def _use(self, key: bytes) -> None:
@@ -116,9 +129,7 @@ class Introducers:
         restarted = self._restarts.setdefault(key, asyncio.Event())
         while True:
             restarted.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(CHECK_S):
-                    await restarted.wait()
+            await wait(restarted, CHECK_S)
             if not (seen := await self._keep(key)):
                 return
             if seen != self.chosen[key]:
