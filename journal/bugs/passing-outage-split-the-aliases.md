@@ -7,6 +7,8 @@
 
 **Fix.** Listing the versions takes seven holders. Once they have answered, the list is read again, and is moved as usual if that works.
 
-**Left.** A second outage between those two steps still looks like a thief's work. Nothing tells the two apart, and each other device then has to take caps back too.
+**Second fix.** A second outage between those two steps still looks like a thief's work, and nothing tells the two apart. So the outcome no longer depends on telling them apart.
+A list that cannot be deleted gets a *farewell*: an empty file whose key follows from the new list's secret and the old list's index. Other devices go over when they find either the deletion or that file.
+The thief lacks the new secret, and so cannot forge one. It also spares a member whose list a thief has really spoilt from running `--unshare` on every device.
 
-A device could go over as soon as it finds the new list. But it would then also go over in the middle of a move, and never finish one that was cut off. So this stays a known issue, with a strict `xfail`.
+Going over as soon as the new list exists was rejected: a device would then go over in the middle of a move, and never finish one that was cut off. The farewell is written after the copy.

@@ -21,10 +21,9 @@ async def fail(directory, entries=Directory.entries, failed=[]):
 Directory.entries = fail
 import tenfold.__main__
 """
-TWICE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a second outage looks like a thief's work")
 
 
-@pytest.mark.parametrize("outages", [1, pytest.param(2, marks=TWICE)])
+@pytest.mark.parametrize("outages", [1, 2])
 def test_other_devices_follow_the_aliases_although_rekey_could_not_read_them_at_first(make_grid, tmp_path, outages):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("put", "-", "home:paper", stdin=b"text")
@@ -33,7 +32,4 @@ def test_other_devices_follow_the_aliases_although_rekey_could_not_read_them_at_
     publish(grid)
     zoe("rekey", code, "--unshare", program=[sys.executable, "-c", LISTINGS_FAIL.format(outages=outages)])
     tenfold("rekey", code, "--no-unshare", "--home", desktop)
-    got = tenfold("get", "home:paper", "--home", desktop, code=None)
-    if b"deleted" in got.stderr:  # Not an assertion, so that no other fault is an expected failure.
-        pytest.fail("the desktop has stayed on the old list")
-    assert (got.returncode, got.text) == (0, "text")
+    assert tenfold("get", "home:paper", "--home", desktop).text == "text"

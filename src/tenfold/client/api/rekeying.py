@@ -4,10 +4,10 @@ The list of a member's aliases, which leads to all the rest, follows from a secr
 key that also depends on the member's new device key. The keeper knows that one, but not the secret.
 
 1. The aliases are copied to the new list. If the thief has deleted or spoilt the old one, its last held version counts.
-2. The old list is deleted, on the very version that was copied. One that the thief has left unavailable stays, and
-   each other device then has to take caps back too.
-3. Each device that has the new key finds its list gone, and goes over to the new one. No other message is needed, so
-   nothing is lost wherever this is cut off.
+2. The old list is deleted, on the very version that was copied. One that is unavailable, by a thief's work or an
+   outage, cannot be. It gets a *farewell* instead: an empty file whose key the thief lacks.
+3. Each device that has the new key finds its list gone, or that file, and goes over to the new one. Both come after the
+   copy, so nothing is lost wherever this is cut off.
 4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
    directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
 5. A thief can make an unsharing fail. So step 1 marks each such alias as being unshared, and only a finished unsharing
@@ -17,14 +17,17 @@ key that also depends on the member's new device key. The keeper knows that one,
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.aliases import Aliases, is_top
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.shortages.overdraft import making
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
@@ -44,6 +47,7 @@ from tenfold.errors import (
     UnavailableError,
 )
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
+from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
 
 UNFINISHED_FILE = "taking-caps-back"
@@ -72,7 +76,7 @@ def is_exposed(home: Path) -> bool:
 
 
 async def follow_aliases(home: Path) -> None:
-    """If the device's list has been deleted, it goes over to the newest that one of its keys leads to.
+    """If the device's list has been given up, it goes over to the newest that one of its keys leads to.
 
     If the servers cannot tell, it stays. Whoever later meets the deleted list is told to repeat `rekey`.
     """
@@ -81,11 +85,24 @@ async def follow_aliases(home: Path) -> None:
         return
     with suppress(UnavailableError, RefusedError):
         async with connect(home, timeout_s=_FOLLOWING_S) as grid:
-            with suppress(DeletedError):
-                await grid.aliases.directory.file.stat()
-                return
-            if moved := await _with_living_list(grid, keys):
+            if await _is_given_up(grid, keys) and (moved := await _with_living_list(grid, keys)):
                 write_record(home / KEYS_FILE, moved)
+
+
+async def _is_given_up(grid: Grid, keys: Keys) -> bool:
+    for seed in takewhile(keys.lists_seed.__ne__, (keys.device_seed, *reversed(keys.former_seeds))):
+        with suppress(UnavailableError):
+            await _farewell(grid, replace(keys, lists_seed=seed)).stat()
+            return True
+    with suppress(DeletedError):
+        await grid.aliases.directory.file.stat()
+        return False
+    return True
+
+
+def _farewell(grid: Grid, moved: Keys) -> File:
+    """It exists once the device's list has been copied to the one of these keys, if it could not be deleted."""
+    return grid.file(WriteCap(tagged_hash("farewell", moved.lists_secret + grid.aliases.directory.cap.index)))
 
 
 async def _with_living_list(grid: Grid, keys: Keys) -> Keys | None:
@@ -269,6 +286,8 @@ async def _move_list(grid: Grid, keys: Keys) -> None:
             if is_sure:
                 with suppress(RefusedError):  # A header that this release does not understand cannot be built on.
                     await grid.file(old.directory.cap).delete(missing_ok=True, itself=True)
+                    return
+            await making(lambda sections: _farewell(grid, keys).create(b"", None, new_key=False, sections=sections))
             return
         if not await old.all():  # That refuses a list which has moved already.
             await old.make()
