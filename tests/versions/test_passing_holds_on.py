@@ -1,7 +1,6 @@
 """Holds, and the days of current copies, outlast emptied disks, hand-overs, stand-ins and growth."""
 
 import asyncio
-from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -9,7 +8,6 @@ from msgspec.structs import replace
 
 from tenfold.admin import holdups
 from tenfold.admin.overview import state_of
-from tenfold.errors import UnavailableError
 from tenfold.protocol.file.holding import HOLD_DAYS
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
@@ -18,7 +16,6 @@ from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.membership.adopting import Adoption
 from tests.history.convergence import eventually
 from tests.repair.test_leaving import has_left, leave, publish, status
-from tests.simulation.test_server_limits import known
 from tests.versions.helpers import kept_bytes, later, on_device, settled
 from tests.versions.holding import limit, set_time, today
 from tests.versions.test_handing_over import see_off
@@ -341,12 +338,10 @@ async def test_a_device_reads_a_hold_that_stand_ins_have_yet_to_pass_back(world,
     assert await (await file.revision(at=midnight(grid))).read() == b"second"
 
 
-@known("a device takes a held version that it cannot fetch for a failed save")
 @on_device(servers=14, group_bits=0, converges=False)
 async def test_a_held_edit_whose_other_chunks_are_yet_to_be_repaired_is_not_passed_over(world, grid):
     file, _ = await saved_to_stand_ins_alone(world, grid, rest := world.random.randbytes(20_000))
-    with suppress(UnavailableError):
-        assert await (await file.revision(at=midnight(grid))).read() == b"second" + rest
+    assert await (await file.revision(at=midnight(grid))).read() == b"second" + rest
 
 
 @on_device(group_bits=2, converges=False)

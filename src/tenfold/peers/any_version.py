@@ -29,7 +29,7 @@ class AnyVersion:
     """The first of the `versions` is the one that is wanted."""
 
     def __init__(self, versions: Sequence["Fetcher"], known: KnownTree) -> None:
-        self._versions = versions[:MAX_VERSIONS]
+        self._versions = versions
         self._gaps: dict[tuple[Fetcher, Source], list[Span]] = defaultdict(list)
         for version in versions:
             version.known = known

@@ -124,6 +124,7 @@ class Gathering(Generic[T]):
                     continue
                 if overdue or len(coming.union(share for _, share in unasked)) < self._needed:
                     suppliers.let_down |= {key: None for key, _ in self._awaited if overdue}
+                    suppliers.unanswered |= {key for key, _ in self._awaited if overdue}
                     if self._lacking:
                         suppliers.let_down |= dict.fromkeys(self._lacking)
                         raise RottenError().about(self._index)
@@ -215,6 +216,7 @@ class Gathering(Generic[T]):
 
     async def _take(self, source: Source, reply: Message | None) -> bool:
         del self._awaited[source]
+        self._suppliers.note_reply(source[0], reply)
         if isinstance(reply, Refused):
             if is_shed(reply):
                 self._shed.add(source[0])

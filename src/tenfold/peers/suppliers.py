@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
@@ -15,10 +15,15 @@ from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S, PIN_EVERY_S
 from tenfold.protocol.file.reading import Source, distinct_shares
 from tenfold.protocol.membership.addresses import introducers_of
-from tenfold.protocol.wire.messages import Look, Message, Pin, Pinned, Report
+from tenfold.protocol.wire.messages import Look, Message, Pin, Pinned, Refused, Report
 
 _RELAYED_S = 0.5
 """What a stream from a closed server counts as. It takes longer to open, and may use a third volunteer's line."""
+
+
+def is_final(reply: Message | None) -> bool:
+    """Whether an honest server has nothing more to give than this."""
+    return reply.reason in (Reason.NOT_HELD, Reason.DAMAGED) if isinstance(reply, Refused) else reply is not None
 
 
 class Suppliers:
@@ -28,6 +33,8 @@ class Suppliers:
         self.sources = sources
         self.let_down: dict[bytes, None] = {}
         """Servers that were asked for a part of this version and did not deliver it."""
+        self.unanswered: set[bytes] = set()
+        """Those that were silent or busy, and so may have that part after all."""
         self.gaps: dict[Source, list[Span]] = {}
         """The chunks that incomplete copies were last said to lack. That only says whom to ask first."""
         self.thrifty = False
@@ -60,6 +67,10 @@ class Suppliers:
         """A source has refused some chunks as damaged. Unless it says which, it is taken to lack them all."""
         gaps = tree.merge(missing)
         self.gaps[source] = gaps if tree.clip(gaps, *asked) else [asked]
+
+    def note_reply(self, key: bytes, reply: Message | None) -> None:
+        if not is_final(reply):
+            self.unanswered.add(key)
 
     def pieces(self, span: Span) -> list[Span]:
         """The span, cut so that each source has all of a piece or none of it."""

@@ -2,14 +2,19 @@
 
 A thief who has the write cap can sign any time, ancestor or deletion. So which version a file had at a midnight is
 decided by its holders' word alone: it is the highest that four of them had then. One of those is honest.
+
+A saved version is on four honest servers, and so is each of its chunks. So a higher version is passed over only if the
+servers' answers rule that out. Silence rules nothing out, and leaves the answer in doubt.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
-from tenfold.client.history.revision import Revision
+from tenfold.client.history.borrowing import Borrower
+from tenfold.client.history.revision import Revision, UnlistedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.statements import Header
+from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.kept import Lists, Offer
 from tenfold.peers.peers import Peers
@@ -43,17 +48,20 @@ class HeldLists(Lists):
     """With what is only held, and with the copies of other versions than the current that holders still have."""
 
     def __init__(self, peers: Peers, cap: WriteCap, *, with_expired: bool) -> None:
+        self._cap = cap
+        self._current: Header | None = None
         self._proof = holding.proof_for(cap.signer, peers.key)
         super().__init__(peers, cap.index, with_expired=with_expired, with_held=True, proof=self._proof)
 
     async def gather_with_copies(self, current: Header | None) -> None:
+        self._current = current
         await (self.gather(current) if current else self.ask(self.holders.servers))
         spans = [self._spans(version) for version in {*self.offers, *self.current}]
         if any(its and (len(its) < len(self.clocks_s) or len({*its}) > 1) for its in spans):
             await self.ask_all(self.holders.servers)  # The first seven may have only one honest witness among them.
         if self._former:  # Stand-ins hand their slots back first, and their holds afterwards.
             await self.ask_all(self.holders.servers)
-            await self.ask_all([key for key, count in self._former.items() if count > LIARS])
+            await self.ask_all(self.witnesses)
         for version, copies in self.current.items():
             for key, copy in copies.items():
                 is_below = not current or current.deleted or (copy.sequence, version) < current.version
@@ -72,6 +80,44 @@ class HeldLists(Lists):
         listers = self.offers[version].by_server.values()
         return 2 * sum(listed.is_only_held for listed in listers) > len(listers)
 
+    def hiders(self, chosen: Header | None, night: int) -> set[bytes]:
+        """The silent servers, if with them four may have had a higher version than this one at that midnight.
+
+        Some server must list it. Groups remember former holders for years, so four of those are often away.
+        """
+        top = self._current if self._current and not self._current.deleted else None
+        if not (silent := self._silent()) or (top and chosen and top.id == chosen.id):
+            return set()
+        listers = [0]
+        for version, offer in self.copies().items():
+            numbered = [(one.sequence, version) for one in offer.by_server.values()]
+            if any((not chosen or chosen.version < one) and (not top or one <= top.version) for one in numbered):
+                is_other = not (self.nights(version).covers(night) or (chosen and chosen.id == version))
+                listers.append(is_other * sum(one.covers(night) for one in self._spans(version)))
+        return silent if max(listers) > max(0, LIARS - len(silent)) else set()
+
+    async def doubt_about(self, unread: Fetcher) -> str:
+        """Why a version that could not be fetched may have been saved all the same."""
+        if not isinstance(unread, Borrower):
+            return "it is the current one"
+        if silent := unread.unanswered | self._unanswered | self._silent():
+            return f"{self.names(silent)} did not answer"
+        again = HeldLists(self.peers, self._cap, with_expired=self._question.with_expired)
+        await again.ask_all(self.witnesses)
+        await again.ask_all(again.witnesses)
+        is_still = not again._silent() and again._places(unread.header) == self._places(unread.header)
+        return "" if is_still else "its copies are being moved"
+
+    def names(self, servers: Collection[bytes]) -> str:
+        return ", ".join(sorted(self.peers.link(key).server.name for key in servers))
+
+    def _silent(self) -> set[bytes]:
+        return set(self.witnesses) - self.clocks_s.keys()
+
+    def _places(self, last: Header) -> set[tuple[bytes, bytes]]:
+        listed = ((key, one) for offer in self.copies().values() for key, one in offer.by_server.items())
+        return {(key, one.id) for key, one in listed if one.sequence <= last.sequence}
+
     def _spans(self, version: bytes) -> list[Nights]:
         """Only holders and former holders count, so that liars cannot bring in a stand-in."""
         spans = {key: self._since(key, copy.day) for key, copy in self.current.get(version, {}).items()}
@@ -88,26 +134,40 @@ class HeldLists(Lists):
 
 
 async def as_of(own: list[Revision], night: int) -> list[Revision]:
-    """A file's versions, oldest first, dated so that this midnight surely gives the one that its holders had."""
+    """A file's versions, oldest first, dated so that this midnight gives the one that its holders had, or a doubt."""
+    if not isinstance(lists := own[-1].lists, HeldLists):
+        return own
     night_us = night * DAY_US
     had = [one for one in own if one.nights.covers(night) and (one.nights.first > 1 or one.time_us <= night_us)]
-    if not (chosen := await _highest_readable([one for one in had if not one.header.deleted])):
-        return own
-    at = own.index(chosen)
-    own = [*own[:at], replace(chosen, gap_us=None, unsure_us=None, disputed_us=None, is_gone=False), *own[at + 1 :]]
+    chosen, why = await _highest_readable([one for one in had if not one.header.deleted], lists)
+    if not why and (hiders := lists.hiders(chosen.header if chosen else None, night)):
+        why = f"another version may be the one from that midnight: {lists.names(hiders)} did not answer"
+    if not chosen:
+        if why and all(one.header.deleted or one.time_us > night_us for one in own):
+            raise UnlistedError(why)
+        return [replace(one, contested=why) for one in own]
+    at, own = own.index(chosen), own.copy()
+    own[at] = replace(chosen, gap_us=None, unsure_us=None, disputed_us=None, is_gone=False, contested=why)
     return [
         replace(one, time_us=(min if place <= at else max)(one.time_us, night_us + place - at))
         for place, one in enumerate(own)
     ]
 
 
-async def _highest_readable(versions: Sequence[Revision]) -> Revision | None:
-    """A failed save that one honest holder had can be vouched for by three liars, who then withhold it."""
+async def _highest_readable(versions: Sequence[Revision], lists: HeldLists) -> tuple[Revision | None, str]:
+    """With why a higher one may have been saved.
+
+    A failed save that one honest holder had can be vouched for by three liars, who then withhold it.
+    """
+    why = ""
     for one in reversed(versions[1:]):
+        fetcher = one.snapshot.fetcher
         try:
             for first in range(0, count := one.header.chunks, MAX_RUN_CHUNKS):
-                await one.snapshot.fetcher.records(first, min(MAX_RUN_CHUNKS, count - first))
+                await fetcher.records(first, min(MAX_RUN_CHUNKS, count - first))
         except FetchError:
-            continue
-        return one
-    return next(iter(versions), None)
+            if not why and (doubt := await lists.doubt_about(fetcher)):
+                why = f"a later version from that midnight cannot be read now: {doubt}"
+        else:
+            return one, why
+    return next(iter(versions), None), why
