@@ -27,4 +27,14 @@ Two files cannot change in one save, so others still saw the last checkpoint whi
 | Upload the database as a new file, and change both names in one edit of the directory | Not built. The database would get a new cap, and leave its history and its sharers behind |
 | Send the database first, and then remove the log | Chosen. We had ruled it out, believing that the log would be played twice. A trial with DuckDB 2.0.1 showed that it refuses a log from an earlier checkpoint, with a clear error. Folders fetch no database beside a live log, so they keep the old pair and say that they wait |
 
-The log of an older DuckDB does not name its checkpoint, and could be played twice on a mount, which would be worse than an old answer. Such a log still goes first, and is in the trash meanwhile.
+The log of an older DuckDB does not name its checkpoint, and could be played twice on a mount, which would be worse than an old answer. At first it still went first, and others lacked its commits until the database arrived.
+
+| Option for such a log | Outcome |
+|---|---|
+| Remove it just before the save, after the upload | Not built. It narrows the gap, and a failed save still leaves it open |
+| Change its version byte first, so that DuckDB refuses it | Not built. It rests on how each old release treats a bad log, and hides the commits if the folder never returns |
+| The new file and one edit of the directory, as above | Chosen. Hard links are already sent so. The old file goes to the trash with its caps, which happens once to such a database |
+
+**The same gap in the folders that fetch,** found while fixing that. They removed their log before they downloaded the database, so a failed fetch left the last checkpoint, with either kind of log.
+The fetch now removes the log once it has the new file. That alone was not enough: a pass lists directories before it checks files, and so planned the removal with no fetch beside it. The removal now first asks for the database's version.
+`test_a_folder_keeps_a_synced_log_until_it_has_fetched_its_database` shows it.

@@ -1,5 +1,6 @@
 """A DuckDB database never meets another device's log."""
 
+import asyncio
 import fcntl
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import duckdb
 import pytest
 
 from tenfold.base import database_files
+from tenfold.client.directory.table import Table
 from tenfold.errors import UnavailableError
 from tenfold.frontends.sync.acting.steps import Steps
 from tests.mount.conftest import start_mount  # noqa: F401
@@ -108,11 +110,8 @@ def test_so_they_do_if_its_program_opens_it_again_at_once(a, b, upgraded):
 async def test_a_synced_logs_commits_stay_if_sending_its_database_or_removing_it_fails(
     a, b, on_grid, upgraded, monkeypatch, failing
 ):
-    async def fail(*_):
-        raise UnavailableError("the line is cut")
-
     query(a / "d.db", "INSERT INTO t VALUES (2)")
-    monkeypatch.setattr(Steps, failing, fail)
+    monkeypatch.setattr(Steps, failing, cut_line)
     await a.once_in_process(), b.once(code=None)
     assert (
         "d.db.wal" in on_grid() and query(shutil.copytree(b.top, f"{b.top} copy") + "/d.db", "FROM t") == "[(0,), (1,)]"
@@ -131,29 +130,58 @@ def test_duckdb_refuses_a_log_that_its_database_has_taken_in(a):
         duckdb.connect(a / "d.db")
 
 
-async def test_a_log_that_could_be_played_twice_goes_before_its_database_is_saved(a, root, upgraded, monkeypatch):
-    async def remove(steps, step, original=Steps._remove_remote):
-        seen.append(await steps._grid.file(steps._remote.entries["d.db"].cap).read())
-        await original(steps, step)
-
-    seen, old = [], (a / "d.db").read_bytes()
-    query(a / "d.db", "INSERT INTO t VALUES (2)")
+@pytest.fixture
+def older(monkeypatch):
+    """Its log names no checkpoint, so it could be played twice."""
     monkeypatch.setattr("tenfold.frontends.sync.acting.steps.names_its_checkpoint", lambda start: False)
-    monkeypatch.setattr(Steps, "_remove_remote", remove)
+
+
+def cut_line(*_):
+    raise UnavailableError("the line is cut")
+
+
+async def test_a_log_that_could_be_played_twice_goes_in_the_save_that_brings_its_database(
+    a, b, on_grid, upgraded, older, monkeypatch
+):
+    async def edit(*arguments, original=Table.edit, **options):
+        seen.append(await asyncio.to_thread(pair))
+        return await original(*arguments, **options)
+
+    def pair():
+        return [on_grid().get(name) for name in ("d.db", "d.db.wal")]
+
+    seen, before = [], pair()
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    monkeypatch.setattr(Table, "edit", edit)
     await a.once_in_process()
-    assert seen == [old] and (root / "d.db").open().read() == (a / "d.db").read_bytes()
+    assert pair() == (after := [(a / "d.db").read_bytes(), None])
+    assert before in seen and all(one in (before, after) for one in seen)
+    a.once(), b.once()
+    assert b.files().keys() == {"d.db", "other"} and query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a log must go first, or it could be played twice")
-async def test_an_older_duckdbs_synced_log_stays_if_its_database_cannot_be_sent(a, on_grid, upgraded, monkeypatch):
-    def fail(*_):
-        raise UnavailableError("the line is cut")
-
+async def test_an_older_duckdbs_synced_log_stays_if_its_database_cannot_be_sent(
+    a, on_grid, upgraded, older, monkeypatch
+):
     query(a / "d.db", "INSERT INTO t VALUES (2)")
-    monkeypatch.setattr("tenfold.frontends.sync.acting.steps.names_its_checkpoint", lambda start: False)
-    monkeypatch.setattr(Steps, "_sending", fail)
+    monkeypatch.setattr(Steps, "_sending", cut_line)
     await a.once_in_process()
     assert "d.db.wal" in on_grid()
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+async def test_a_folder_keeps_a_synced_log_until_it_has_fetched_its_database(
+    a, b, upgraded, monkeypatch, request, is_older
+):
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    if is_older:
+        request.getfixturevalue("older")
+    await a.once_in_process()
+    monkeypatch.setattr(Steps, "_fetched", cut_line)
+    await b.once_in_process()
+    assert query(shutil.copytree(b.top, f"{b.top} copy") + "/d.db", "FROM t") == "[(0,), (1,)]"
+    b.once()
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
 
 
 def test_it_is_not_deleted_from_under_a_program_that_has_replayed_it(a, b, upgraded):

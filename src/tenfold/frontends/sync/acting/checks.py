@@ -28,7 +28,7 @@ from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.grid.grid_tree import identity_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
 from tenfold.frontends.sync.grid.share import RemovedError
-from tenfold.frontends.sync.planning.planner import Do, Step
+from tenfold.frontends.sync.planning.planner import Do, Step, has_changed
 from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 
 _HOLDS_DATABASE = "it holds a DuckDB or SQLite database in use, and waits until the program has finished with it"
@@ -127,6 +127,25 @@ class Checks:
                     if (await self._grid.file(log.cap).stat()).last_change == was.remote.content.decode():
                         logs[at] = log
         return logs
+
+    def removed_logs(self, path: str) -> list[Step]:
+        """The removals of such logs that another folder's database has taken in. Its fetch carries them out."""
+        removals = []
+        for at in (path + ending for ending in DUCKDB_LOGS):
+            was, log = self._folder.record.synced.get(at), self._local.nodes.get(at)
+            if was and log and at not in self._remote.nodes and not has_changed(log, was.local):
+                removals.append(Step(Do.REMOVE_LOCAL, at, log, None, was))
+        return [step for step in removals if databases.is_companion(self._local.on_disk(step.path))]
+
+    async def database_known(self, log: str) -> None:
+        """Before a synced log is removed here. A plan can learn of that before it learns of the database's save."""
+        if not (log.endswith(DUCKDB_LOGS) and databases.is_companion(self._local.on_disk(log))):
+            return
+        entry, known = self._remote.entries.get(path := database_of(log)), self._remote.nodes.get(path)
+        if entry and entry.cap and known and known.kind is Kind.FILE and not known.skip:
+            with self._remote.doubting(known.identity):
+                if (await self._grid.file(entry.cap).stat()).last_change != known.content.decode():
+                    raise ChangedError
 
     async def idle_on_grid(self, path: str, entry: Entry, spent: Container[Entry] = ()) -> None:
         if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry, spent):

@@ -208,12 +208,9 @@ class Steps:
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             logs = await self._check.spent_logs(step.path)
             await self._check.own_database(step, entry, logs.values())
-            for path, log in logs.items():  # One that DuckDB would refuse stays until the database is saved.
-                if not names_its_checkpoint(await databases.start_on_grid(self._grid, log) or b""):
-                    synced = self._record.synced[path]
-                    await self._remove_remote(Step(Do.REMOVE_REMOTE, path, None, synced.remote, synced))
-            if self._remote.is_hard_linked(entry):
-                return await self._send_apart(step, entry, data, mtime_ns)
+            starts = [await databases.start_on_grid(self._grid, log) or b"" for log in logs.values()]
+            if self._remote.is_hard_linked(entry) or not all(map(names_its_checkpoint, starts)):
+                return await self._send_apart(step, entry, data, mtime_ns, logs)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
                 await stack.enter_async_context(self._keeping_replaced(step, entry, suspicion))
             elif not is_open:
@@ -241,8 +238,11 @@ class Steps:
         # A save holds no time before 1970, so such a one is left to be sent as a change of time.
         self._record.put_times({step.path: Times(max(0, mtime_ns), saved.modified_ns)})
 
-    async def _send_apart(self, step: Step, entry: Entry, data: Data, mtime_ns: int) -> None:
-        """The folder shows a hard link's names as separate files, so the edited one gets a file of its own."""
+    async def _send_apart(self, step: Step, entry: Entry, data: Data, mtime_ns: int, logs: dict[str, Entry]) -> None:
+        """The folder shows a hard link's names as separate files, so the edited one gets a file of its own.
+
+        So does a database whose spent `logs` DuckDB would play twice, since only names can change in one save.
+        """
 
         async def check() -> None:
             await self._remote.check_shared(step.path, entry)
@@ -250,11 +250,16 @@ class Steps:
             with self._remote.doubting(seen.identity):
                 if (await self._grid.file(entry.write_cap).stat()).last_change != seen.content.decode():
                     raise ChangedError
+            if await self._check.spent_logs(step.path) != logs:
+                raise ChangedError
 
         async def take_name(rows: Rows, new: Entry) -> None:
             old = await rows.found(entry.name, entry)
             await rows.set(entry.name, new.but(mode=old.mode))
             await rows.trash(old)  # Its other names may have gone meanwhile.
+            for log in logs.values():
+                await rows.trash(await rows.found(log.name, log))
+                await rows.set(log.name, None)
 
         assert step.local and step.remote
         seen, holder = step.remote, self._remote.holder(step.path)
@@ -267,6 +272,7 @@ class Steps:
         self._remote.note(identity_of(new.write_cap), saved)
         await check_holder()
         self._agree(step, step.local, node_of(new, saved.last_change))
+        self._record.put(dict.fromkeys(logs))
         self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
         await self._claim_if_database(step.path, new)
 
@@ -557,8 +563,12 @@ class Steps:
         self._check.place(step)
         if await self._check.left_out(step.path, entry):
             return
+        logs = self._check.removed_logs(step.path) if mine else []
+        for removal in logs:
+            self._check.no_side_file(removal)
         if mine:
-            self._folder.check_free(place, mine)
+            if not logs:
+                self._folder.check_free(place, mine)
         elif os.path.lexists(place):
             raise _taken(self._local.kind_now(step.path))
         else:
@@ -573,6 +583,8 @@ class Steps:
                     if (await self._grid.file(entry.cap).stat()).last_change != remote.content.decode():
                         raise ChangedError
             self._check.place(step)
+            for removal in logs:  # Only now, since the folder's database lacks their commits.
+                await self.run(removal)
             if mine:
                 attributes.take_over(incoming, place)
             else:
@@ -716,6 +728,7 @@ class Steps:
             checks: list[Awaitable[bool | None]] = [self._following.check(step.path, step.synced.remote)]
             checks += [self._following.can_give_back(step.path, step.synced.remote)] if step.local.size else []
             is_last = False in await together(checks, 2)  # Side by side, they share their reads.
+            await self._check.database_known(step.path)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
