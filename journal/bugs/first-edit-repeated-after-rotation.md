@@ -38,7 +38,18 @@ A move already leaves a row's signatures behind. An edit numbered 1 by path now 
 **A first attempt that came by cap** has no path to sign. So a move now reads the file's header, and notes its counts in the directory that it leaves, under each name that the file has had there. That costs a file's move one round trip, and the directory 20 bytes for each of the last 24 counts.
 Noting only that the file had counts would need no format, but would refuse every program's first edit under that name, and not just the repeat.
 
-**Left.** If the attempt by cap arrives after the move, the servers see what they would see of two deliberate edits of two files, and both must be applied. If the file leaves with its whole directory, the mover would have to read every file of the tree. A repeat of the same call is safe in both cases.
+**By cap, and then the whole directory leaves.** Only the files know of such an edit, and a move cannot read a tree of any size.
+
+| Option | Outcome |
+|---|---|
+| Every moved directory leaves its name, and number 1 through that name is refused | Not built. It reads nothing, but refuses programs that never touched the old tree, and each move pushes an older note out |
+| Leave the tree's read cap behind, for the repeat to look there | Not built. Later sharers of the old parent could read the tree. Under the mover's own key, colleagues could not look |
+| Read up to 64 entries, and refuse as in the first option if that is not all | Chosen. A small tree without counts leaves nothing |
+
+A count in a tree is noted by hashing the file's note again with each directory's name, so a file's note keeps its format, and notes that a subdirectory already has are carried up.
+A file that could not be read used to leave no note, and a link's counts were passed over. Both are now covered. A directory's move costs two more round trips for each level that is read.
+
+**Left.** If the attempt by cap arrives after the move, the servers see what they would see of two deliberate edits of two files, and both must be applied. A repeat of the same call is safe.
 A row keeps its last 64 signatures, and a directory the last 256 that have left it.
 
 **Tests.** `tests/simulation/test_counts_and_renames.py`, under "Rotation by several processes".

@@ -8,10 +8,11 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.api.file import File
 from tenfold.client.directory.errors import HasCountsError, InTrashError
 from tenfold.client.directory.renames import pointers, pointing
 from tenfold.client.write import once
-from tenfold.errors import ConflictError, DeletedError
+from tenfold.errors import ConflictError, DeletedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
@@ -533,14 +534,54 @@ async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_file_h
     assert not await ledger.pay("shop:1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a move does not read the files of a whole tree")
+@pytest.mark.parametrize(
+    "moves",
+    [
+        ["shop/logs old"],
+        ["shop attic/shop"],
+        ["shop/logs shop/old", "shop/old old"],
+        ["shop/logs/ledger shop/logs/aside", "shop/logs old"],
+        ["shop/logs/ledger shop/logs/aside", "shop/logs shop/old", "shop older", "older attic/shop"],
+        ["shop/logs/ledger ledger.1", "shop/logs old"],
+        ["shop/logs old", "shop attic/shop"],
+        ["shop/logs old", "shop older"],
+    ],
+)
 @simulated(converges=False)
-async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_whole_directory_has_left(world):
+async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_whole_directory_has_left(world, moves):
     ledger = await in_directories(world)
+    await ledger.editor.run((ledger.folder / "attic").mkdir())
     await ledger.pay("till:1", ledger.till.grid.file((await ledger.open()).cap))
-    await renew_directories(ledger, "shop/logs old")
-    with pytest.raises(ConflictError):
+    await renew_directories(ledger, *moves)
+    with pytest.raises(ConflictError, match="number its edits under another name"):
         await ledger.pay("till:1")
+    assert not await ledger.pay("shop:1")
+    assert await ledger.text("ledger") == b"s"
+
+
+@pytest.mark.parametrize("obstacle", ["many files", "many counts", "outage"])
+@simulated(converges=False)
+async def test_first_edits_need_a_cap_where_a_directory_has_left_whose_counts_were_not_all_noted(world, obstacle):
+    async def stat(self, *arguments, original=File.stat, **options):
+        if obstacle == "outage" and self.cap == file.cap:
+            raise UnavailableError("too few holders answer")
+        return await original(self, *arguments, **options)
+
+    ledger = await in_directories(world)
+    await ledger.pay("till:1", file := ledger.till.grid.file((await ledger.open()).cap))
+    for number in range(65 if obstacle == "many files" else 0):
+        await ledger.editor.run((ledger.folder / f"shop/logs/{number}").create(b""))
+    for number in range(30 if obstacle == "many counts" else 0):
+        await ledger.pay(f"{number}:1", file)
+    with mock.patch.object(File, "stat", stat):
+        await renew_directories(ledger, "shop/logs old")
+    with pytest.raises(ConflictError, match="open it by its cap"):
+        await ledger.pay("till:1")
+    assert not await ledger.pay("shop:1", ledger.till.grid.file((await ledger.open()).cap))
+    assert not await ledger.pay("shop:2")
+    ledger.path = ledger.path.parent.parent / "ledger"
+    await ledger.till.run(ledger.path.create(b""))
+    assert not await ledger.pay("till:1")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a cap and a path name different files by then")

@@ -6,7 +6,8 @@ its path has counted its program. Such files are fenced too, in case the first a
 
 What has gone to another directory is out of sight. So the edit first signs every row on its path, and a move copies a
 row's signatures into the header of the directory that it leaves. An edit that finds its own there is refused. An edit
-that came by cap has signed nothing, so a move also notes there which programs the file itself has counted.
+that came by cap has signed nothing, so a move also notes there which programs the file, or each file of the tree, has
+counted. What is too large or cannot be read is noted as having counted every program.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -16,9 +17,11 @@ from functools import cached_property, partial
 from itertools import pairwise
 
 from tenfold.client.directory.background.holder import Holder
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.client.directory.renames.pointers import fence
+from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.write.draft import Draft
@@ -34,6 +37,10 @@ _MAX_DEPARTED = 256
 _HASH_BYTES = 4
 _MAX_DEPARTED_COUNTS = 24
 _COUNT_BYTES = _HASH_BYTES + SALT_BYTES
+_MAX_ENTRIES_READ = 64
+_MAX_DIRECTORY_BYTES = 1 << 17
+_EVERY_PROGRAM = ""
+"""No program can have this name."""
 
 
 def noting_name(entry: Entry) -> Entry:
@@ -51,28 +58,55 @@ async def departing(rows: Rows, entry: Entry) -> Entry:
         rows.draft.sections[Tag.DEPARTED] = masked(salt, rows.draft.spool.key) + b"".join(edits)
     if TRASH_LABEL.match(entry.name):
         return entry
-    if counts := await _counts_of(rows, entry):
+    if counts := await _Census(rows.session).of(entry):
         key = rows.draft.spool.key
         counts |= dict(_departed_counts(rows.draft.sections.get(Tag.DEPARTED_COUNTS, b""), key))
         rows.draft.sections[Tag.DEPARTED_COUNTS] = _counts_section([*counts.items()][:_MAX_DEPARTED_COUNTS], key)
     return entry.but(former_names=(), first_edits=())
 
 
-async def _counts_of(rows: Rows, entry: Entry) -> dict[bytes, bytes]:
-    """For each of its names and each program that it has counted: a hash of the two, and the count's salt."""
-    if entry.kind is Kind.FILE and entry.cap and entry.counted:
-        with suppress(TenfoldError):  # A file that cannot be read can still be moved.
-            header = (await (file := rows.session.file(entry.cap)).stat()).header
-            record = Record.parse(
-                header and Header.parse(header).section(Tag.ONCE), file.content_cap.read_cap().read_key
-            )
-            return {
-                _salted(name, key): salt
-                for name in noting_name(entry).former_names
-                for salt, keys in ((record.salt, record.own), *record.older.items())
-                for key in keys
-            }
-    return {}
+class _Census:
+    """Finds the counts in what leaves a directory: for each a hash of its path and its program, and its salt."""
+
+    def __init__(self, session: Session) -> None:
+        self._session, self._entries_left = session, _MAX_ENTRIES_READ
+
+    async def of(self, entry: Entry) -> dict[bytes, bytes]:
+        if not entry.cap:
+            return {}
+        counts, names = None, noting_name(entry).former_names
+        with suppress(TenfoldError):  # What cannot be read can still be moved.
+            counts = await self._inside(entry, entry.cap)
+        if counts is None or len(counts) > _MAX_DEPARTED_COUNTS:
+            salt = self._session.peers.host.random.randbytes(SALT_BYTES)
+            counts = {key_of(_EVERY_PROGRAM, salt): salt}
+        return {_salted(name, count): salt for name in names for count, salt in counts.items()}
+
+    async def _inside(self, entry: Entry, cap: Cap) -> dict[bytes, bytes] | None:
+        with suppress(NotFoundError if entry.state is State.NEW else DeletedError):
+            stat = await (file := self._session.file(cap)).stat()
+            if not stat.header:
+                return {}
+            section, read_key = Header.parse(stat.header).section, file.content_cap.read_cap().read_key
+            if entry.kind is Kind.FILE:
+                record = Record.parse(section(Tag.ONCE), read_key)
+                return {key: salt for salt, keys in ((record.salt, record.own), *record.older.items()) for key in keys}
+            if stat.size > _MAX_DIRECTORY_BYTES:
+                return None
+            entries = (await Table(self._session, cap).stored()).entries
+            if len(entries) > self._entries_left:
+                return None
+            self._entries_left -= len(entries)
+            counts = dict(_departed_counts(section(Tag.DEPARTED_COUNTS), read_key))
+            return counts | {count: salt for found in await each(entries, self.of) for count, salt in found.items()}
+        return {}
+
+
+def _along(names: Sequence[str], key: bytes) -> bytes:
+    """What `_Census` makes of a count at the end of this path."""
+    for name in reversed(names):
+        key = _salted(_hashed(name), key)
+    return key
 
 
 def _departed_counts(section: bytes, read_key: bytes) -> Iterator[tuple[bytes, bytes]]:
@@ -174,14 +208,23 @@ class OpenedName:
 
     def _rule_out_departed(self, section: Callable[[int], bytes], read_key: bytes, depth: int, program: str) -> None:
         salt, departed = _departed(section(Tag.DEPARTED), read_key)
-        counts = _departed_counts(section(Tag.DEPARTED_COUNTS), read_key) if depth == len(self.trail) - 1 else ()
-        was_counted = any(_salted(_hashed(self.entry.name), key_of(program, its)) == count for count, its in counts)
-        if was_counted or _salted(salt, self._signature(depth, program)) in departed:
-            path = "/".join(entry.name for entry in self.trail[depth:])
+        counts = [*_departed_counts(section(Tag.DEPARTED_COUNTS), read_key)]
+        names = [entry.name for entry in self.trail[depth:]]
+
+        def has_counted(path: list[str], program: str) -> bool:
+            return any(_along(path, key_of(program, its)) == count for count, its in counts)
+
+        if has_counted(names, program) or _salted(salt, self._signature(depth, program)) in departed:
             raise ConflictError(
-                f"{program}:1 was sent to a {path!r} that has since been moved to another directory; if"
+                f"{program}:1 was sent to a {'/'.join(names)!r} that has since been moved to another directory; if"
                 " this is a new file, number its edits under another name"
             )
+        for path in (names[:length] for length in range(1, len(names) + 1)):
+            if has_counted(path, _EVERY_PROGRAM):
+                raise ConflictError(
+                    f"{program}:1 may have reached a {'/'.join(path)!r} that has since been moved to another"
+                    " directory; if this is a new file, open it by its cap"
+                )
 
     async def _rule_out_renamed(self, entries: list[Entry], program: str) -> None:
         """Raises if a file that was moved away from this name has counted the program's edits."""
