@@ -212,6 +212,7 @@ The sections below list every entry.
 - [A deleted tree goes to the trash in one step](whole-trees-to-the-trash.md)
 - [A save that would land in a trash is refused](saves-in-the-trash.md)
 - [Everything in a trash refuses saves, and the row says when that is still to be done](notices-follow-the-name.md)
+- [Emptying deletes an entry only as it was removed](emptying-is-expiring.md)
 
 ## The synced folder
 

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from model import expiring as model
+from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
 from tenfold.client.directory.trees.walking import listing
 from tenfold.errors import TenfoldError
@@ -150,13 +151,15 @@ async def test_a_session_that_wakes_up_late_takes_nothing_from_a_tree_that_has_c
 
 
 @pytest.mark.usefixtures("no_notices")
-async def test_emptying_the_trash_also_ends_what_a_dead_expiry_would_have_kept():
+async def test_emptying_the_trash_keeps_what_a_dead_expiry_would_have_kept():
     for steps in itertools.count():
         home, _, file = await due(steps, "rm-r t")
         await home.run("list .", steps=steps)
         if not await save(home, file):
             break
-        await home.do("empty .")
+        assert isinstance(await home.run("empty ."), SavedInTrashError)
+        assert ((await home.files())["t/d/f"], await home.trash()) == ("new work", [])
+        await home.do("final t")
         assert await home.shown(file) is None
     assert steps > 10
 

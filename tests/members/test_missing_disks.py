@@ -149,8 +149,9 @@ def test_directories_whose_disks_never_return_can_be_given_up(make_grid):
         assert b"tenfold revive" in cli(*command, code=3).stderr
     cli("revive", "home:named", "-", stdin=b"")
     cli("revive", "-r", "home:")
-    for command in commands:
-        cli(*command)
+    cli(*commands[0])
+    assert b"restored instead: 'removed'" in cli(*commands[1], code=4).stderr  # Nobody could read it at its removal.
+    cli("rm", "-r", "--final", "home:removed")
     assert not cli("ls", "home:").text + cli("trash", "list", "home:").text
     cli("tidy", "home:")
     assert b"deleted" in cli("ls", str(lost["freed"]), code=3).stderr

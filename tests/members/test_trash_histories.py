@@ -12,6 +12,7 @@ from contextlib import AsyncExitStack
 import pytest
 
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tests.members.household import Household
@@ -107,7 +108,8 @@ async def test_random_histories(seed):
             home.world.quotas.clear()
     home.world.quotas.clear()
     await restore_everything(history)
-    await home.do("empty .")
+    assert isinstance(await home.run("empty ."), SavedInTrashError | None)  # A command may have raced a removal.
+    assert await home.trash() == []
     assert history.saved <= {*(await history.look())[0].values()}
 
 

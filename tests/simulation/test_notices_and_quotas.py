@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.errors import InTrashError
+from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tests.operations.test_quotas import set_quota
 from tests.simulation.machines import outcome
 from tests.simulation.test_giving_way import PART
@@ -87,6 +88,22 @@ async def test_what_a_member_removed_before_being_revoked_is_restored_at_no_cost
         await device.run(file.touch())
     for turn in range(2):
         assert (await device.run(file.append(b"+"))).offset == 3 * PART + turn
+
+
+@pytest.mark.parametrize("removed", ["tree", "tree/below/theirs"])
+@simulated(converges=False)
+async def test_emptying_the_trash_restores_a_revoked_members_file_that_was_saved_to_there(world, removed):
+    top, colleague = await household(world)
+    world.amend(revoked=(colleague.identity.signer.key,))
+    device, _ = await leave_room(world, 10 * PART)
+    root = device.grid.path(top)
+    file = await device.run((root / "tree/below/theirs").open())
+    await device.run((root / removed).remove(recursive=True))
+    await device.run(file.append(b"late"))
+    other = world.device()
+    assert isinstance(await outcome(other.run(other.grid.path(top).empty_trash())), SavedInTrashError)
+    assert await trashed(device, top) == []
+    assert (await device.run((await device.run((root / "tree/below/theirs").open())).read())).endswith(b"late")
 
 
 @pytest.mark.xfail(strict=True, reason="posting a notice would take over the file's cost")

@@ -13,7 +13,7 @@ from model import removal_notices as model
 from tenfold.client.directory.removal import notices, unlinking
 from tenfold.client.directory.removal.removing import Removal
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash import emptying
+from tenfold.client.directory.trash import discarding
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.read.finder import DELETED
@@ -87,7 +87,7 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
     async with tenfold.connect(live.home) as grid:
         monkeypatch.setattr(Removal, "free", free_after_a_pass)
         walk = await Walk(grid).through([Place.of(work)])
-        await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
+        await discarding.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
     a.once(code=3)
     assert passes and (a.files() if is_told else kept_by(a)) == ALL
 
@@ -100,7 +100,7 @@ async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a
     a.write({f"ledgers/{path}": content for path, content in work.items()})
     async with tenfold.connect(live.home) as grid:
         walk = await Walk(grid).through([Place.of(shared.parent.entry().cap)])
-        await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=walk)
+        await discarding.discard(grid, [item for item in walk.items if item.label], judged_by=walk)
     if is_running:  # It may have to wait for the sweep, which asks about one file every ten seconds.
         wait_for(lambda: a.status()["problems"].get("ledgers") == DELETED, timeout_s=180)
         a.shell("mv ledgers mine")

@@ -60,10 +60,10 @@ async def test_its_trash_is_emptied(world, grid):
 
 @on_device()
 async def test_so_it_is_if_it_is_restored_meanwhile(world, grid):
-    async def restore_and_discard(session, items):
+    async def restore_and_discard(session, items, **options):
         if not await (top / "d").find():
             await (top / "d").restore()
-        await discard(session, items)
+        await discard(session, items, **options)
 
     top, discard = await tree(grid, "d/secret", "d/f"), emptying.discard
     await (top / "d/secret").remove()

@@ -14,7 +14,7 @@ writer who sees the row does the rest:
 
 A slow session may post notices after a restore, or lift them after another removal. So each looks at the row again
 afterwards, and undoes its work if the name has moved. A save that comes before the notice changes the entry's
-fingerprint, so the entry does not expire (`trash/fingerprints.py`).
+fingerprint, so the entry comes back instead of being deleted (`trash/fingerprints.py`).
 
 A directory also gets a notice by the very save that discards its names for good, so no reader sees them go without it.
 `model/removal_notices.py` checks these rules.

@@ -15,7 +15,7 @@ from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.closing import reopen
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.trash.emptying import discard
+from tenfold.client.directory.trash.discarding import discard
 from tenfold.client.directory.trash.fingerprints import has_new_work
 from tenfold.client.directory.trash.restoring import Restoring, is_gone
 from tenfold.client.directory.trash.trashed import KEPT_S, How
@@ -77,19 +77,21 @@ async def expire(session: Session, walk: Walk) -> set[Item]:
     with suppress(TenfoldError):
         await discard(session, gone, judged_by=walk)
     for item in due:
-        if item.place.directory and item.how is not How.CLOSED and wanted.intersection(walk.under(item) or [item]):
+        if wanted.intersection(walk.under(item) or [item]):
             with suppress(TenfoldError):
-                await _bring_back(Directory(session, item.place.directory), item)
-                gone.append(item)
+                gone += [item] * await bring_back(session, item)
     return set(gone)
 
 
-async def _bring_back(directory: Directory, item: Item) -> None:
-    """Under its own name, a spent log would be played into its database."""
-    name = item.name
+async def bring_back(session: Session, item: Item) -> bool:
+    """It cannot if its directory is gone. Under its own name, a spent log would be played into its database."""
+    if not item.place.directory or item.how is How.CLOSED:
+        return False
+    directory, name = Directory(session, item.place.directory), item.name
     if item.how is How.SPENT or await directory.get(name):
         name = conflict_name(name, tagged_hash("conflict", item.entry.name.encode()))
-    await reopen(directory.session, directory.cap)  # If it was removed too, it comes back in its turn.
+    await reopen(session, directory.cap)  # If it was removed too, it comes back in its turn.
     is_in_trash = notices.is_removed(await directory.file.own_header())
-    with notices.refilling(directory.session, directory.cap) if is_in_trash else nullcontext():
-        await Restoring(directory.session, item).put_back(directory, name)
+    with notices.refilling(session, directory.cap) if is_in_trash else nullcontext():
+        await Restoring(session, item).put_back(directory, name)
+    return True

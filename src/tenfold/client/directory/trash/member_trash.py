@@ -26,7 +26,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash.emptying import discard, finish_freeing, half_freed
+from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import due_among, expire, seems_due
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
 from tenfold.client.directory.trash.giving_way import GivingWay

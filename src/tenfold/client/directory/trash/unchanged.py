@@ -1,4 +1,4 @@
-"""Deleting what expires or gives way, and nothing that has been saved since it was judged.
+"""Deleting what expires, gives way or is emptied, and nothing that has been saved since it was judged.
 
 The caps of a removed file work until the very save that deletes it. So its discarded row keeps its fingerprint, and
 that save checks it. No save can check a whole tree, so a directory hands the job down:

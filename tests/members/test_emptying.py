@@ -1,0 +1,71 @@
+"""Emptying a trash deletes nothing that was saved after its removal, however the two meet."""
+
+import itertools
+from contextlib import suppress
+
+import pytest
+
+from tenfold.client.directory.trash.emptying import SavedInTrashError
+from tenfold.errors import NotFoundError, RefusedError
+from tests.members.household import Household
+
+FIRST = "mkdir d", "put d/f first", "put old text", "rm old"
+REMOVALS = [("rm d/f",), ("rm-r d",), ("rm d/f", "rm d")]
+
+
+async def saved_late(home, cap):
+    with suppress(RefusedError, NotFoundError):
+        await home.session(member="sam").file(cap).replace(b"late")
+        return True
+    return False
+
+
+async def removed_without_notices(removals, seed=0):
+    home = await Household.make(*FIRST, seed=seed)
+    cap = (await home.entries())["d/f"].cap
+    await home.do(*removals)
+    return home, cap
+
+
+@pytest.mark.parametrize("removal", ["rm d/f", "rm-r d"])
+async def test_a_save_after_a_killed_removal_outlives_the_emptying(removal):
+    restored = 0
+    for steps in itertools.count():
+        home = await Household.make(*FIRST, seed=steps)
+        cap = (await home.entries())["d/f"].cap
+        await home.run(removal, remover := home.session(steps=steps))
+        is_saved = await saved_late(home, cap)
+        error = await home.run("empty .")
+        assert isinstance(error, SavedInTrashError | None)
+        assert (await home.files(), await home.trash()) == ({"d/f": "late"} if is_saved else {}, [])
+        restored += bool(error)
+        if remover.steps >= 0:
+            break
+    assert restored
+
+
+@pytest.mark.usefixtures("no_notices")
+@pytest.mark.parametrize("removals", REMOVALS)
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_save_at_any_step_of_the_emptying_is_refused_or_comes_back(removals, is_killed):
+    for steps in itertools.count():
+        home, cap = await removed_without_notices(removals, steps)
+        async with home.asleep("empty .", steps) as sleeper:
+            is_saved = await saved_late(home, cap)
+            if is_killed:
+                sleeper.dies_after(0)
+        error = await home.run("empty .") if is_killed else sleeper.error
+        assert isinstance(error, SavedInTrashError if is_saved else type(None))
+        assert (await home.files(), await home.trash()) == ({"d/f": "late"} if is_saved else {}, [])
+        if not is_saved:
+            break
+    assert steps > 10
+
+
+@pytest.mark.usefixtures("no_notices")
+async def test_what_comes_back_is_named_and_can_then_be_deleted():
+    home, cap = await removed_without_notices(["rm d/f"])
+    await saved_late(home, cap)
+    assert "restored instead: 'd/f'" in str(await home.run("empty ."))
+    await home.do("rm d/f", "empty .")
+    assert await home.shown(cap) is None
