@@ -15,10 +15,10 @@ So every way out of a trash but `rm --final` now goes through `trash/unchanged.p
 What has changed gets its name back, with all that leads to it. The command empties the rest and then fails, naming it, since its member may believe that the content is gone.
 
 **What it costs.** Emptying reads each entry's files once or twice more. A tree that nobody could read at its removal has no fingerprint, so it comes back too, and takes `rm -r --final`.
-In 3 of 60 random histories of racing and killed commands, something came back.
+In 3 of 60 random histories of racing and killed commands, something came back. So does a file that a program on a mount has written to after its removal there, as it did at expiry.
 
 **A wrong turn.** The first version repeated its walk while it saw rows that a killed emptying had left, and gave up after five: a freed row is dropped by a later chore. It now waits for that.
 
 **What is left.** The two cases still confirm a save that lies in the trash until it expires or is emptied. `trash restore` brings it back sooner.
 
-**Tests.** `tests/members/test_emptying.py` saves at every step of an emptying that sleeps or dies, and after every step of a killed `rm`. One older test demanded the loss, and now demands the return.
+**Tests.** `tests/members/test_emptying.py` saves at every step of an emptying that sleeps or dies, and after every step of a killed `rm`. Three older tests demanded the deletion, and now demand the return.

@@ -12,6 +12,7 @@ import unicodedata
 
 import pytest
 
+from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tests.live_grid import wait_for
 from tests.mount.mounting import is_deleted, is_mounted, needs_fuse, sh
 
@@ -114,6 +115,11 @@ def test_an_open_file_outlives_its_name_and_is_freed_on_closing(here, root, lose
     if (here / "file").exists():
         assert stored.read() == b"other"
         os.unlink(here / "file")
+    else:  # Whoever empties the trash cannot know of that save.
+        with pytest.raises(SavedInTrashError):
+            root.empty_trash()
+        assert (root / "file").open().read(0, 6) == b"newold"
+        (root / "file").remove()
     root.empty_trash()
     wait_for(lambda: is_deleted(stored))
 
