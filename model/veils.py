@@ -33,3 +33,9 @@ def flaws(design):
         if not (is_shown or may_be_off):
             found.setdefault("a name that the destination can neither open nor mend", set()).add((first, second))
     return found
+
+
+def stuck_deaths(threshold):
+    """If the number is split so that any `threshold` holders give it: how many the verdict has reached in each death
+    after which all ten give the number, and some seven do not. A rival who hears those can only leak it or wait."""
+    return [reached for reached in range(threshold, HOLDERS + 1) if reached - (HOLDERS - QUORUM) < threshold]

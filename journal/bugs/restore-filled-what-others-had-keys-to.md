@@ -17,4 +17,12 @@ The caps that `create()` and `mkdir()` return are not noted. Noting them all was
 Nor would it be enough, since `open()`, `entry()` and each listing show the same caps.
 A forged `was` gains the writer of a noted share nothing, as a test shows.
 
+**Why no rule can tell.** Taking a cap from an entry sends nothing. So two histories, one in which the cap is passed on and one in which it is not, make the same calls and leave the same bytes on every server.
+The same holds for 0.6.0's move, as far as a cap can see: only the directory's row differs from an editor's save, and a cap does not lead to that row. A restore must therefore do the same in both.
+The only rule that closes either leak is to put old content under no younger key at all.
+
+**That rule was tried** ([the patch](../patches/restoring-only-under-old-keys.patch), four lines). Both leaks closed, and 13 of 231 nearby tests failed.
+No file that an editor had saved could be restored by its cap or its link. After one file had been taken from a removed tree, the rest could not follow, since the directory that the first restore made counts as younger.
+Those are daily uses, so the leaks stay. Marking each private save instead would spare files saved from now on, but not those of 0.7.0, whose headers are the same as 0.6.0's. That was not built.
+
 **Tests.** `versions/test_former_keys.py`.

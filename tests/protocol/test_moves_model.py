@@ -3,7 +3,7 @@
 import pytest
 
 from model.moves import CASES, RULES, exhaust_moves
-from model.veils import DESIGNS, flaws
+from model.veils import DESIGNS, flaws, stuck_deaths
 
 NEEDED = {
     "both-rows": ("removals", "no name"),
@@ -37,3 +37,8 @@ def test_a_veiled_rival_must_be_called_off():
 def test_every_design_leaks_or_waits_for_a_dead_mover_but_a_veil_leaks_only_if_the_verdict_was_being_sent():
     assert all(map(flaws, DESIGNS)) and (0, 0) in flaws("plain")["a leak"]
     assert flaws("veiled") == {"a leak": {(reached, 0) for reached in range(1, 6)}}
+
+
+def test_splitting_the_number_among_the_holders_only_moves_the_leak():
+    assert all(threshold in stuck_deaths(threshold) for threshold in range(1, 11))
+    assert stuck_deaths(4) == [4, 5, 6]
