@@ -1,8 +1,11 @@
 """Makes docs/vectors/ from the reference implementation: `python -m tests.format.make_vectors`."""
 
+import base64
 import hashlib
 import json
 from pathlib import Path
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from tests.format import extent_vectors
 from tests.format import reference as ref
@@ -217,8 +220,20 @@ def extents():
     return extent_vectors.extents(READ_KEY, *material("a"))
 
 
+def link():
+    ticket, key, nonce, expires, most = b"i" * 32 + b"r" * 32, b"k" * 16, b"n" * 12, 1_800_000_000, 10**9
+    index, read_key = (base64.b64encode(raw).decode() for raw in (INDEX, READ_KEY))
+    file = {"path": "d/é", "index": index, "key": read_key, "size": None, "floors": [[index, "7"]]}
+    manifest = json.dumps({"name": "top", "is_folder": True, "files": [file]}, ensure_ascii=False, separators=",:")
+    record = b"tfln\1" + expires.to_bytes(8) + most.to_bytes(8) + (1).to_bytes(4) + INDEX
+    record += nonce + AESGCM(key).encrypt(nonce, manifest.encode(), None)
+    digits = base64.b32encode(ticket + key + ref.tagged("link", ticket + key)[:3]).decode().lower().rstrip("=")
+    terms = {"expires": expires, "bytes": most, "manifest": manifest, "record": record}
+    return {"ticket": ticket, "key": key, "code": f"tf1ln-{digits}", **terms}
+
+
 def files():
-    makers = caps, chunk, opener, statements, changes, editors, extents, directory
+    makers = caps, chunk, opener, statements, changes, editors, extents, directory, link
     return {f"{make.__name__}.json": json.dumps(make(), indent=1, default=bytes.hex) + "\n" for make in makers}
 
 

@@ -21,6 +21,7 @@ from tenfold.cli.signed import invitation_path, say_signed, write_invitation
 from tenfold.cli.succession import add_succession_verbs, ask_own_keys, some
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, KEY_FILE, Cooperative, Offer
+from tenfold.config.gateway import Sites, parse_url, sites_in
 from tenfold.config.keys import ROSTER_FILE, read_roster
 from tenfold.config.loans import LOAN_DAYS
 from tenfold.config.members import Member
@@ -39,6 +40,7 @@ from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
+from tenfold.frontends.gateway.site import write_page
 from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6, REQUIRED
@@ -124,6 +126,11 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
     code.add_argument("--anew", action="store_true", help="for a former keeper's members who never joined, or lost all")
+    sites = informed("gateway", _gateway, "name the gateway and the page for links, and write that page's files")
+    sites.usage = "%(prog)s (URL --page URL | --none) [--status FILE] [--dir FOLDER]"
+    sites.add_argument("url", nargs="?", type=checked(parse_url), metavar="URL", help="where 'tenfold gateway' answers")
+    sites.add_argument("--page", type=checked(parse_url), metavar="URL", help="where the cooperative hosts the page")
+    sites.add_argument("--none", action="store_true", help="members can make no more links")
     add_succession_verbs(verbs)
 
 
@@ -446,6 +453,19 @@ async def _reinstate(arguments: argparse.Namespace) -> None:
 async def _refresh(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         cooperative.refresh(await _own_keys(arguments, cooperative))
+    say_signed(cooperative)
+
+
+async def _gateway(arguments: argparse.Namespace) -> None:
+    if not bool(arguments.url) == bool(arguments.page) != arguments.none:
+        raise BadInputError("give the gateway's address and --page, or else only --none")
+    sites = None if arguments.none else Sites(arguments.url, arguments.page)
+    async with _informed(arguments) as cooperative:
+        if sites:
+            write_page(cooperative.path / "page", sites.gateway)
+            print(f"Put the files of {cooperative.path / 'page'} at {sites.page}, and again after each upgrade.")
+        if sites != sites_in(cooperative.roster):
+            cooperative.name_gateway(sites)
     say_signed(cooperative)
 
 

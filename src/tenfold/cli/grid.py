@@ -26,6 +26,7 @@ def add_grid(parser: argparse.ArgumentParser) -> None:
     up.add_argument(
         "--servers", type=_count, default=TOTAL_SHARES, metavar="N", help="how many servers (default: %(default)s)"
     )
+    up.add_argument("--gateway", action="store_true", help="also start a gateway for links, and its page")
     start = verbs.add("start", _start, "start stopped servers on whatever their folders hold")
     start.add_argument("indexes", type=int, nargs="+", metavar="INDEX", help="a server's number, from 0")
     add = verbs.add("add", _add, "admit and start more servers")
@@ -50,8 +51,10 @@ def _count(text: str) -> int:
 
 
 def _up(arguments: argparse.Namespace) -> None:
-    statuses = local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
+    statuses = local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk, gateway=arguments.gateway)
     print(f"{len(layout.servers())} servers are up. To use them: export TENFOLD_HOME={shlex.quote(str(layout.home))}")
+    if sites := layout.sites():
+        print(f"Links open at {sites.page}, through the gateway at {sites.gateway}")
     if warning := Losses.of(statuses).warning:
         print(warning)
     if cost := cost_of_waiting(load_device(layout.home).roster.features):

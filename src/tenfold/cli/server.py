@@ -20,6 +20,7 @@ from tenfold.admin.groups import Losses, counted
 from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
+from tenfold.cli.systemd import unit_arguments, unit_word
 from tenfold.cli.table import print_table
 from tenfold.config.disks import accept_disk
 from tenfold.config.flash import suits_log
@@ -313,19 +314,10 @@ def _unit(arguments: argparse.Namespace) -> None:
     template = (files("tenfold.server") / "tenfold.service").read_text()
     unit = template.format(
         user=server.path.owner(),
-        command=_arguments(sys.executable, "-m", "tenfold", "server", "run", "--dir", server.path),
-        folder=_quoted(server.path),
-        data=_quoted(data),
-        optional_data=_quoted(f"-{data}"),
-        data_argument=_arguments(data),
+        command=unit_arguments(sys.executable, "-m", "tenfold", "server", "run", "--dir", server.path),
+        folder=unit_word(server.path),
+        data=unit_word(data),
+        optional_data=unit_word(f"-{data}"),
+        data_argument=unit_arguments(data),
     )
     print(unit, end="")
-
-
-def _arguments(*words: object) -> str:
-    return " ".join(map(_quoted, words)).replace("$", "$$")
-
-
-def _quoted(word: object) -> str:
-    """As systemd reads one word."""
-    return json.dumps(str(word), ensure_ascii=False).replace("%", "%%")

@@ -31,7 +31,7 @@ async def _mount(grid: "Grid", arguments: argparse.Namespace) -> None:
         print(f"Mounted on {arguments.mountpoint}. Ctrl-C unmounts.", flush=True)
 
     cap = await grid.path(arguments.place).own_cap()
-    await serve(grid, cap, arguments.mountpoint, _run_in_foreground(), announce)
+    await serve(grid, cap, arguments.mountpoint, run_in_foreground(), announce)
 
 
 def add_webdav(parser: argparse.ArgumentParser) -> None:
@@ -78,10 +78,10 @@ async def _webdav(arguments: argparse.Namespace) -> None:
         path = arguments.password_file or arguments.home / PASSWORD_FILE
         password = read_password(path, make=not arguments.password_file)
         cap = grid.thread.run(grid.path(arguments.place).twin.own_cap)
-        await serve(grid, cap, arguments.listen, password, arguments.certificate, _run_in_foreground(), announce)
+        await serve(grid, cap, arguments.listen, password, arguments.certificate, run_in_foreground(), announce)
 
 
-def _run_in_foreground() -> asyncio.Event:
+def run_in_foreground() -> asyncio.Event:
     """Failures go to the terminal from here on, and the event says when to stop."""
     logging.basicConfig(format="tenfold: %(message)s")
     stop = asyncio.Event()

@@ -11,7 +11,7 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
-from tenfold.config import loans
+from tenfold.config import gateway, loans
 from tenfold.config.approvals import approved
 from tenfold.config.invitations import Invitation
 from tenfold.config.key_file import KeyFile, read_key, write_key
@@ -367,6 +367,9 @@ class Cooperative:
 
     def enable(self, features: Collection[str], own_keys: Mapping[bytes, bytes] = {}) -> None:
         self._issue(self._with_own_keys(own_keys, features), features=tuple(sorted({*self.roster.features, *features})))
+
+    def name_gateway(self, sites: gateway.Sites | None) -> None:
+        self._issue(sections=gateway.naming(self.roster.sections, sites))
 
     def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the ids that got a new key.

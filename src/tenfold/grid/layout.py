@@ -3,6 +3,7 @@
 grid.json       what other programs read: the home, and each server's id, process, address and data folder
 cooperative/    the key that admitted everyone
 home/           a member's device folder
+gateway/        the device folder of the member who serves links, if there is one
 servers/N/      a server's keys, settings and log
 data/N/         all that it stores
 """
@@ -14,12 +15,14 @@ import os
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
 
 from tenfold.config.cooperative import Cooperative, Offer
-from tenfold.config.device import create_device
+from tenfold.config.device import create_device, load_device
+from tenfold.config.gateway import Sites, sites_in
 from tenfold.config.keys import keep_roster
 from tenfold.config.private import write_private
 from tenfold.config.running import last_pid
@@ -32,7 +35,7 @@ from tenfold.protocol.membership.placement import RINGS
 from tenfold.protocol.wire.features import FEATURES, REQUIRED
 
 GRID_FILE = "grid.json"
-MEMBER = "member"
+MEMBER, GATEWAY = "member", "gateway"
 QUOTA_BYTES = 10**15
 MANY_SERVERS = 100
 """A larger grid has one ring. With four, each server has four times the neighbours, and one machine pays for all."""
@@ -58,6 +61,7 @@ class Layout:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.home = path / "home"
+        self.gateway = path / "gateway"
         self.cooperative = path / "cooperative"
 
     def exists(self) -> bool:
@@ -115,6 +119,30 @@ class Layout:
         self._hand_out(cooperative)
         self.write_listing()
 
+    def sites(self) -> Sites | None:
+        """Where the grid's own gateway listens, if it has one."""
+        sites = sites_in(load_device(self.gateway).roster) if self.gateway.exists() else None
+        return sites if sites and sites.gateway.startswith(f"http://{ports.LOOPBACK}:") else None
+
+    def gateway_ports(self) -> list[int]:
+        sites = self.sites()
+        return [urlsplit(url).port or 0 for url in ((sites.gateway, sites.page) if sites else ())]
+
+    def provide_gateway(self) -> bool:
+        """For one that is not running. It keeps its ports, which are in its links, if it can. True if it got others."""
+        if (old := self.gateway_ports()) and not ports.reserve_again(self.path, old):
+            return False
+        ports.release(self.path, old)
+        sites = Sites(*(f"http://{_address(port)}/" for port in ports.reserve_new(self.path, 2)))
+        with Cooperative.open(self.cooperative) as cooperative:
+            if not cooperative.members.find(GATEWAY):
+                cooperative.invite(GATEWAY, QUOTA_BYTES)
+            cooperative.name_gateway(sites)
+        if not self.gateway.exists():
+            create_device(self.gateway, cooperative.member_invitation(GATEWAY).keys, cooperative.roster_raw)
+        self._hand_out(cooperative)
+        return True
+
     def upgrade(self) -> None:
         """For a grid that is wholly down. Does what 'coop enable --stopped' does, if the servers cannot run without."""
         if all(map(_can_run, self.servers())):
@@ -125,7 +153,7 @@ class Layout:
         self._hand_out(cooperative)
 
     def _hand_out(self, cooperative: Cooperative) -> None:
-        for folder in (self.home, *self.servers()):
+        for folder in (self.home, *self.servers(), *filter(Path.exists, [self.gateway])):
             keep_roster(folder, cooperative.roster, cooperative.roster_raw)
 
     def write_listing(self, new_ids: Sequence[str] = ()) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from tenfold.admin.census import Census
 from tenfold.base import interrupts
+from tenfold.base.waiting import together
 from tenfold.config.device import load_device
 from tenfold.config.private import locked, make_folder
 from tenfold.config.running import running_pid
@@ -27,8 +28,11 @@ DYING_S = 3
 """How long `start` waits for a server that may have been killed a moment ago."""
 
 
-def up(layout: Layout, count: int, disk_bytes: int) -> list[Status]:
-    """Makes the grid, or starts all of one that exists. Returns what the servers say once each is ready."""
+def up(layout: Layout, count: int, disk_bytes: int, *, gateway: bool = False) -> list[Status]:
+    """Makes the grid, or starts all of one that exists. Returns what the servers say once each is ready.
+
+    A grid that has had a `gateway` once keeps it.
+    """
     if count < TOTAL_SHARES:
         raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {count}")
     make_folder(layout.path)
@@ -41,9 +45,16 @@ def up(layout: Layout, count: int, disk_bytes: int) -> list[Status]:
         if (missing := count - len(layout.servers())) > 0:
             layout.grow(missing, disk_bytes)
         stopped = [folder for folder in layout.servers() if not running_pid(folder)]
+        needs_gateway = (gateway or layout.gateway.exists()) and not running_pid(layout.gateway)
+        is_news = needs_gateway and layout.provide_gateway()
         try:
             _start(layout, stopped)
-            return interrupts.run(_until_ready(layout))
+            statuses = interrupts.run(_until_ready(layout))
+            if is_news:
+                interrupts.run(_publish(layout))
+            if needs_gateway:
+                _start_gateway(layout)
+            return statuses
         except BaseException:
             processes.stop(stopped)
             raise
@@ -71,8 +82,8 @@ def add(layout: Layout, count: int, disk_bytes: int) -> None:
 def down(layout: Layout) -> None:
     layout.listing()
     with locked(layout.path):
-        processes.stop(layout.servers())
-        ports.release(layout.path, layout.ports())
+        processes.stop([layout.gateway, *layout.servers()])
+        ports.release(layout.path, layout.ports() + layout.gateway_ports())
         layout.write_listing()
 
 
@@ -90,6 +101,20 @@ def _start(layout: Layout, folders: Sequence[Path]) -> None:
     for folder, failure in failures.items():
         others = f" (and {len(failures) - 1} more failed)" if len(failures) > 1 else ""
         raise TenfoldError(f"server {folder.name}: {failure}{others}")
+
+
+def _start_gateway(layout: Layout) -> None:
+    from tenfold.grid.gateway import run_gateway  # Servers are forked from this process, and need none of it.
+
+    for failure in processes.start([layout.gateway], run_gateway).values():
+        raise TenfoldError(f"the gateway: {failure}")
+
+
+async def _publish(layout: Layout) -> None:
+    """Servers that were running have not read the new roster."""
+    book = load_device(layout.home).book()
+    with closing(census := _census(layout)):
+        await together((census.offer(book, server) for server in _entries(layout)), TOTAL_SHARES)
 
 
 async def _until_ready(layout: Layout) -> list[Status]:

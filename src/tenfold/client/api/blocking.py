@@ -21,6 +21,7 @@ from tenfold.client.history import revision
 from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.weblinks import links
 from tenfold.client.write import draft
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
@@ -291,6 +292,22 @@ class Aliases(_Twin[aliases.Aliases]):
     revive = _blocking(aliases.Aliases.revive)
 
 
+class Links(_Twin[links.Links]):
+    all = _blocking(links.Links.all)
+    revoke = _blocking(links.Links.revoke)
+
+    def create(
+        self,
+        place: GridPath | str,
+        *,
+        days: float = links.DEFAULT_DAYS,
+        most_bytes: int | None = None,
+        follow: bool = False,
+    ) -> links.Link:
+        at = place if isinstance(place, str) else self._twin_of(place)
+        return self.thread.run(lambda: self.twin.create(at, days=days, most_bytes=most_bytes, follow=follow))
+
+
 class Grid(_Twin[grid.Grid]):
     """Use it in a `with` block, or call `close`. One that is still open is closed when the program ends."""
 
@@ -312,6 +329,10 @@ class Grid(_Twin[grid.Grid]):
     @property
     def aliases(self) -> Aliases:
         return Aliases(self.thread, self.twin.aliases)
+
+    @property
+    def links(self) -> Links:
+        return Links(self.thread, self.twin.links)
 
     def close(self) -> None:
         atexit.unregister(self.close)

@@ -14,6 +14,7 @@ key that also depends on the member's new device key. The keeper knows that one,
    removes the mark. Until then, a restore builds a new tree under fresh keys: see `history/roots.py`.
 """
 
+import logging
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
@@ -49,6 +50,8 @@ from tenfold.errors import (
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
+
+log = logging.getLogger(__name__)
 
 UNFINISHED_FILE = "taking-caps-back"
 _ATTEMPTS = 8
@@ -137,6 +140,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
             await _move_list(grid, moved)
+            await _revoke_links(grid)
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
         entries, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
@@ -164,6 +168,14 @@ async def take_caps_back(home: Path) -> dict[str, str]:
     if not kept:
         remove_durably(notes)
     return kept
+
+
+async def _revoke_links(grid: Grid) -> None:
+    """The thief has their keys, and their list does not move. A thief can spoil that, so a failure stops nothing."""
+    try:
+        await grid.links.revoke_all()
+    except TenfoldError as error:
+        log.warning("some of your links may work until they expire, or a gateway's host blocks them: %s", error)
 
 
 async def _still_open(grid: Grid, progress: _Progress, failures: dict[str, str]) -> dict[str, str]:

@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 import jinja2
 
 from tenfold.base.secrets import without_secrets
-from tenfold.base.times import show_time
+from tenfold.base.times import local, show_time
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath
@@ -76,5 +76,6 @@ _templates.filters |= {
     "way": _way_to,
     "whereabouts": lambda place: " / ".join(map(name_of, _way_to(place))),
     "time": lambda time_us: show_time(time_us).replace("T", " "),
+    "date": lambda moment: f"{local(moment):%Y-%m-%d %H:%M}",
     "counted": lambda count, noun: f"{count:,} {noun}{'s' * (count != 1)}",
 }

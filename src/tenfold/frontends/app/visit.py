@@ -14,6 +14,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
+from tenfold.config.gateway import sites_in
 from tenfold.errors import BadInputError, ConflictError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.frontends.app.device import RunningDevice
 from tenfold.frontends.app.folder import RunningFolder
@@ -60,6 +61,10 @@ class Visit:
     @property
     def grid(self) -> Grid:
         return self.device.grid
+
+    @property
+    def has_gateway(self) -> bool:
+        return bool(sites_in(self.grid.peers.groups.roster))
 
     @property
     def place(self) -> GridPath:

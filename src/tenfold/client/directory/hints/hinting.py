@@ -35,6 +35,9 @@ class Hints:
         """A synced folder knows every file's place, and calls `announce` itself."""
         self.logged: set[Cap] = set()
         """The directories that are known to have logs."""
+        self.linked: set[Cap] = set()
+        """The directories that a link is known to follow. See `weblinks/renewing.py`."""
+        self.on_linked_change: Callable[[], None] = lambda: None
         self._holders: dict[bytes, Cap] = {}
         self._holders_before: dict[bytes, Cap] = {}
         self._unsent: dict[WriteCap, set[bytes]] = {}
@@ -52,6 +55,9 @@ class Hints:
     def note_read(self, directory: Cap, header: Header, entries: Iterable[Entry | None]) -> None:
         if header.section(Tag.CHANGE_LOG):
             self.logged.add(directory)
+        if until := header.section(Tag.LINKED):
+            is_linked = int.from_bytes(until) * 10**6 > self._peers.host.wall_us()
+            (self.linked.add if is_linked else self.linked.discard)(directory)
         for entry in entries if self.is_automatic and isinstance(directory, WriteCap) else ():
             for cap in entry.caps if entry and not entry.hidden else ():
                 self._remember(cap, directory)
@@ -62,11 +68,15 @@ class Hints:
         while (holder := self._holders.get(at.body) or self._holders_before.get(at.body)) and holder not in above:
             self._remember(at, holder)
             above.add(at := holder)
+        if self.linked and cap.directory and (above | {cap}) & self.linked:
+            self.on_linked_change()
         if directories := (above | {cap}) & self.logged:
             for saved in (cap, *leading_to):
                 self.announce(saved.index, directories)
 
     def announce(self, index: bytes, directories: Iterable[Cap]) -> None:
+        if self.linked and not self.is_automatic:
+            self.on_linked_change()
         for directory in directories:
             if isinstance(directory, WriteCap):
                 self._unsent.setdefault(directory, set()).add(index[:HINT_BYTES])

@@ -1,0 +1,81 @@
+"""A member's list of their links: one small file, whose cap follows from the same secret as their aliases'.
+
+A link is listed before anything is stored for it, and unlisted after all that is freed. All its keys follow from the
+listed secret. So wherever a device dies, another can revoke the link and free its copies.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from tenfold.client.directory.session import Session
+from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, vouched
+from tenfold.format.caps import ReadCap, WriteCap
+from tenfold.format.crypto import tagged_hash
+from tenfold.format.weblink import LINK_KEY_BYTES, Code
+
+_FORMAT = b"\1"
+
+
+class Row(msgspec.Struct, frozen=True):
+    secret: bytes
+    path: str
+    """As the member named it then."""
+    name: str
+    """The one that the page shows."""
+    is_folder: bool
+    expires_s: int
+    most_bytes: int
+    follows: bool
+    copies: int = 0
+    folder: bytes = b""
+    """The read cap of the folder that it follows."""
+    is_ready: bool = False
+
+    @property
+    def record(self) -> WriteCap:
+        return WriteCap(tagged_hash("link-record", self.secret)).without_history()
+
+    @property
+    def code(self) -> Code:
+        return Code(self.record.read_cap(), tagged_hash("link-key", self.secret)[:LINK_KEY_BYTES])
+
+    @property
+    def followed(self) -> ReadCap | None:
+        return ReadCap(self.folder, directory=True) if self.folder else None
+
+    def copy(self, number: int) -> WriteCap:
+        return WriteCap(tagged_hash("link-copy", self.secret + number.to_bytes(4))).without_history()
+
+
+class Register:
+    def __init__(self, session: Session, secret: bytes) -> None:
+        if not secret:
+            raise BadInputError("this device has no secret, so it cannot keep links")
+        self._session, self._cap = session, WriteCap(tagged_hash("links", secret)).without_history()
+
+    async def rows(self) -> list[Row]:
+        with suppress(NotFoundError), vouched():
+            return _decoded(await self._session.file(self._cap).read())
+        return []
+
+    async def change(self, function: Callable[[list[Row]], list[Row]]) -> None:
+        def changed(raw: bytes) -> bytes:
+            return _FORMAT + msgspec.msgpack.encode(function(_decoded(raw)))
+
+        file = self._session.file(self._cap)
+        try:
+            await file.update(changed)
+        except NotFoundError:
+            await file.create(b"", None, new_key=False, history=False)
+            await file.update(changed)
+
+
+def _decoded(raw: bytes) -> list[Row]:
+    if raw[:1] not in (b"", _FORMAT):
+        raise RefusedError("your list of links needs a newer release of Tenfold")
+    try:
+        return msgspec.msgpack.decode(raw[1:], type=list[Row]) if raw else []
+    except msgspec.DecodeError as error:
+        raise TenfoldError(f"your list of links is damaged: {error}") from None
