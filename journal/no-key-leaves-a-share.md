@@ -71,3 +71,8 @@ Copying at every move would end that, and would make each move an upload. The co
 - **`ln` and then `rm`** is still open. [Refusing a hard link out of a share](patches/refuse-links-out-of-shares.patch), with `EXDEV` on a mount, was built and closes the listed case.
   It also refuses links between two bare caps, or two aliases that were added by their caps, and 20 of about 500 nearby tests made such links. And it is half a cure: `ln wages shared/wages`, then `rm shared/wages`, leaves the same keys behind.
   A whole cure keeps every hard link within one share, as within one file system. Giving the other names fresh keys at the `rm` cannot work, since the remover may not reach them, and the link in the share's trash is still a name.
+- **The whole cure was then built** (the same patch): `ln` is refused across the edge of a share in either direction, and so are `cap` of a tree, and a move into a share, if a file in it has a name outside.
+  It closes the listed case. But 19 of 526 nearby tests failed, among them a local clone between two aliases and the cap of a tree with such a clone. Each `cap` and each move into a share also gains a walk of the tree.
+  And it is still not whole. A bare cap does not say whether it was handed out, so links between two bare caps must either all be refused or stay open. Links that older releases made stay open too.
+  No cure that allows the link exists. Both names are one file under one key, which the share's readers have. So a later save is hidden from them only if the file gets a fresh key, and every remaining name must learn that key.
+  The remover may be a colleague who can reach none of those names, and whatever he can write, the share's writers can read. That leaves the next saver, who may hold only a cap, or one of several names. Not taken.
