@@ -9,9 +9,9 @@ import msgspec
 import pytest
 
 import tenfold
+from tenfold.client.api.change_logs import log_of
 from tenfold.config.device import load_device
 from tenfold.format.caps import parse_cap
-from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sync.disk.system import identity_of
 from tests.frozen.archive import LATER, store_of
 from tests.live_grid import LiveGrid

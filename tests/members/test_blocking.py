@@ -32,7 +32,21 @@ from tests.operations.test_cooperative import Member
                 "verdict",
             },
         ),
-        ("GridPath", {"file", "holder", "known_trail", "own_cap", "shared_above", "way_to_holder"}),
+        (
+            "GridPath",
+            {
+                "file",
+                "holder",
+                "known_trail",
+                "own_cap",
+                "shared_above",
+                "way_to_holder",
+                "cap_for_people",
+                "has_fresh_keys",
+                "heir_of",
+                "row",
+            },
+        ),
     ],
 )
 def test_every_async_method_has_a_blocking_twin(name, internal):

@@ -12,11 +12,11 @@ import pytest
 
 import tenfold
 from tenfold.client.api.file import File
+from tenfold.client.api.masked_caps import lease_section
 from tenfold.client.directory.directory import Directory
 from tenfold.errors import OutcomeUnknownError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.frontends.masked_caps import lease_section
 from tenfold.frontends.sides import Side, claim, side_of
 from tenfold.frontends.sync.acting import steps
 from tenfold.frontends.sync.planning.planner import Do

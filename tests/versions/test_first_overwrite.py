@@ -7,13 +7,13 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.api.change_logs import provide_log
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
 from tenfold.client.directory.register import Register
 from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.frontends.change_logs import provide_log
 from tenfold.frontends.mount.view import View, current
 from tenfold.protocol.wire.messages import PIN_S, Fetch, Write
 from tests.simulation.machines import outcome

@@ -48,11 +48,12 @@ async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
 
 async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:
     # The cap is out before the alias goes, in case the alias was its only copy.
-    print(cap := await grid.aliases.get(arguments.name), flush=True)
+    print(cap := (await grid.aliases.entry(arguments.name, as_stored=True)).cap, flush=True)
     await grid.aliases.remove(arguments.name, seen=cap)
 
 
 async def _list(grid: Grid, arguments: argparse.Namespace) -> None:
+    await grid.shares.received()
     rows = [_describe(name, cap) for name, cap in (await grid.aliases.all()).items()]
     if arguments.json:
         print(json.dumps(rows))

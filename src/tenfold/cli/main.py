@@ -46,6 +46,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "ln": ("dirs", "give a file or directory a further name"),
     "rm": ("dirs", "move files or directories to the trash, or delete them for good"),
     "trash": ("trash", "list, restore or delete what has been removed in the last 30 days"),
+    "share": ("share", "share with named people, see who has what, and remove one of them"),
     "unshare": ("dirs", "take back every cap of a file or tree, and keep its names"),
     "link": ("link", "send a file or folder to anyone, by an address that opens in a browser"),
     "usage": ("space", "show how much of your quota is used"),

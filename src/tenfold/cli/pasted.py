@@ -1,4 +1,4 @@
-"""An invitation or a recovery code on the command line: pasted, in a file, or on standard input."""
+"""A code on the command line: pasted, in a file, or on standard input."""
 
 import argparse
 import os
@@ -19,6 +19,10 @@ def add_code(parser: argparse.ArgumentParser) -> None:
 
 
 def read_invitation(words: Sequence[str], role: Role) -> Invitation:
+    return Invitation.parse(read_code(words), role)
+
+
+def read_code(words: Sequence[str]) -> str:
     text = " ".join(words)
     if text == "-":
         if sys.stdin.isatty():
@@ -29,4 +33,4 @@ def read_invitation(words: Sequence[str], role: Role) -> Invitation:
     elif not is_code(text):
         # It may be a code that lost its start, so it is not repeated.
         raise BadInputError("there is no file of that name, and it is not a code: those start with tenfold1code")
-    return Invitation.parse(text, role)
+    return text

@@ -78,6 +78,27 @@ def predecessor(header: Header, name: WriteCap) -> WriteCap | None:
     return cap if cap.index.startswith(start) else None
 
 
+def naming_old_key(new: WriteCap, old: WriteCap, copied: Header) -> bytes:
+    """The section `OLD_KEY`, of a file that has moved to a fresh key and has left its history under the old one."""
+    return xor(old.body, tagged_hash("old-key", new.body)) + _copy_mark(new, copied)
+
+
+def old_key(header: Header, cap: Cap) -> WriteCap | None:
+    if not isinstance(cap, WriteCap) or len(section := header.section(Tag.OLD_KEY)) != KEY_BYTES + _CHECK_BYTES:
+        return None
+    return WriteCap(xor(section[:KEY_BYTES], tagged_hash("old-key", cap.body)), directory=cap.directory)
+
+
+def is_copy_of(header: Header, cap: Cap, original: Header) -> bool:
+    """Whether this is the version with which a file began under its fresh key, and it was made from that one."""
+    is_first = header.history and header.history.since == header.last_change[0]
+    return bool(is_first) and header.section(Tag.OLD_KEY)[KEY_BYTES:] == _copy_mark(cap, original)
+
+
+def _copy_mark(new: Cap, original: Header) -> bytes:
+    return tagged_hash("copied", new.body + original.last_change[1])[:_CHECK_BYTES]
+
+
 def is_closed(header: Header) -> bool:
     return len(header.section(Tag.SUCCESSOR)) not in (0, _OPEN.size)
 

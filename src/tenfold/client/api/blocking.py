@@ -21,6 +21,7 @@ from tenfold.client.history import revision
 from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.sharing import shares
 from tenfold.client.weblinks import links
 from tenfold.client.write import draft
 from tenfold.errors import BadInputError
@@ -308,6 +309,19 @@ class Links(_Twin[links.Links]):
         return self.thread.run(lambda: self.twin.create(at, days=days, most_bytes=most_bytes, follow=follow))
 
 
+class Shares(_Twin[shares.Shares]):
+    """Places are given as text."""
+
+    add = _blocking(shares.Shares.add)
+    accept = _blocking(shares.Shares.accept)
+    remove = _blocking(shares.Shares.remove)
+    given = _blocking(shares.Shares.given)
+    received = _blocking(shares.Shares.received)
+    people = _blocking(shares.Shares.people)
+    code = _blocking(shares.Shares.code)
+    forget = _blocking(shares.Shares.forget)
+
+
 class Grid(_Twin[grid.Grid]):
     """Use it in a `with` block, or call `close`. One that is still open is closed when the program ends."""
 
@@ -333,6 +347,10 @@ class Grid(_Twin[grid.Grid]):
     @property
     def links(self) -> Links:
         return Links(self.thread, self.twin.links)
+
+    @property
+    def shares(self) -> Shares:
+        return Shares(self.thread, self.twin.shares)
 
     def close(self) -> None:
         atexit.unregister(self.close)

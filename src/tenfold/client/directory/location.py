@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import IO, Protocol, Self
 
@@ -28,7 +29,7 @@ from tenfold.client.directory.renames.origin import OpenedName
 from tenfold.client.directory.renames.pointers import lasting_cap
 from tenfold.client.directory.session import Session
 from tenfold.client.local.scratch import scratch_file
-from tenfold.errors import NotFoundError, TenfoldError, vouched
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, vouched
 from tenfold.format.caps import Cap, WriteCap
 
 
@@ -101,6 +102,12 @@ class Location:
     async def entry(self) -> Entry:
         return (await self.trail())[-1]
 
+    async def row(self) -> Entry:
+        """As `entry`, but for an alias it is the alias's own, with all its notes."""
+        if isinstance(self.root, str) and not self.names:
+            return await self.grid.aliases.entry(self.root)
+        return await self.entry()
+
     async def trail(self) -> list[Entry]:
         """The entries from the root to here."""
         trail = await self.known_trail()
@@ -112,9 +119,19 @@ class Location:
         """The entries from the root, as far as they exist.
 
         The directories that the path led through last time are all asked at once. Their answers count only where
-        the path still leads through them.
+        the path still leads through them. One that moves to fresh keys meanwhile is looked for again.
         """
+        ended: set[Cap | None] = set()
+        while True:
+            trail: list[Entry] = []
+            try:
+                return await self._look_up(trail)
+            except DeletedError:
+                if not trail or trail[-1].cap in ended or not (trail[-1].counted or isinstance(self.root, str)):
+                    raise
+                ended.add(trail[-1].cap)
 
+    async def _look_up(self, trail: list[Entry]) -> list[Entry]:
         async def look_up(holder: Directory, name: str) -> Entry | None:
             if answer := asked.pop((holder.cap, name), None):
                 with suppress(NotFoundError):  # A new directory may not be made until its own name is looked up.
@@ -131,7 +148,7 @@ class Location:
             start = await known.get(start, name) if len(asked) < len(self.names) else None
         try:
             root = self.root if isinstance(self.root, Cap) else await grid.aliases.get(self.root)
-            trail = [Entry.for_cap("", root)]
+            trail.append(Entry.for_cap("", root))
             if isinstance(self.root, str):
                 known.put(grid.aliases.directory.cap, self.root, root)
             for depth, name in enumerate(self.names):
@@ -269,4 +286,21 @@ class Location:
     async def _opened(self, trail: list[Entry]) -> File:
         *above, entry = trail
         file = self.grid.file(await lasting_cap(self.grid, entry) or self._cap_of(entry))
-        return file.opened_by(OpenedName(trail, self.directory_of)) if above else file
+        if not (above or isinstance(self.root, str)):
+            return file
+        return file.opened_by(OpenedName(trail, self.directory_of) if above else None, partial(self.heir_of, entry))
+
+    async def heir_of(self, old: Entry) -> Cap | None:
+        """The cap that this file has now, if it has been moved to fresh keys."""
+        with suppress(NotFoundError, PathError):
+            now = await replace(self, pins=()).row()
+            if old.mark in now.was and now.cap:
+                return await lasting_cap(self.grid, now) or now.cap
+        return None
+
+    async def has_fresh_keys(self) -> bool:
+        """Whether a directory on the way here has ever been moved to some."""
+        with suppress(NotFoundError, PathError):
+            above = await replace(self.parent, pins=()).known_trail()
+            return any(entry.was for entry in (*above, await self._first(0).row()))
+        return False

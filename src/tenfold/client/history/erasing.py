@@ -11,12 +11,11 @@ from contextlib import suppress
 from tenfold.base.times import show_time
 from tenfold.base.waiting import together
 from tenfold.client.history.listing import Past
-from tenfold.client.read.finder import Finder
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.author import Author
 from tenfold.errors import BygoneError, NotFoundError
 from tenfold.format import pointer
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import Cap
 from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file import holding, twins
@@ -33,11 +32,24 @@ def still_held(peers: Peers) -> str:
     return f"Those who could change it can still read what was there at midnight (UTC). The last copy goes on {ends}."
 
 
-async def erase_if_deleted(cap: WriteCap, finder: Finder, announcer: Announcer) -> Header:
+async def erase_under_old_key(past: Past, header: Header, announcer: Announcer, seen: tuple[Cap, ...] = ()) -> None:
+    """What a file left there when someone was removed from its share. It goes first, since nothing else leads there."""
+    if (cap := pointer.old_key(header, past.cap)) and cap not in seen:
+        old, seen = past._replace(cap=cap), (*seen, past.cap, cap)
+        with suppress(NotFoundError, BygoneError):
+            for one in await old.replaced():
+                with suppress(NotFoundError, BygoneError):
+                    await erase_if_deleted(past._replace(cap=one), announcer, seen)
+            await erase_if_deleted(old, announcer, seen)
+
+
+async def erase_if_deleted(past: Past, announcer: Announcer, seen: tuple[Cap, ...] = ()) -> Header:
     """The file is deleted either way, so the later deletion may be called saved before seven have it."""
+    cap, finder = past.cap.write_cap(), past.finder_of(past.cap)
     header = (await finder.find())[0].header
     if header.deleted:
         if header.history:
+            await erase_under_old_key(past, header, announcer, seen)
             header = Author(finder, cap.signer).sign_deletion(header.sequence + twins.SPAN)
         await announcer.make_final(cap.signer, header)
     return header

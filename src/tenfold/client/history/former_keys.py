@@ -111,10 +111,18 @@ async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool)
         if isinstance(entry.cap, WriteCap) and (links or entry.counted or entry is top):
             may_point = entry.pointers if entry.counted else entry.caps
             keepers |= dict.fromkeys(entry.caps * for_writers if entry.cap.directory else may_point, path)
-    kept = await each(keepers.items(), partial(_kept_in, session), _AT_ONCE)
+    kept = await each(keepers.items(), partial(_kept_under_each_key, session, for_writers), _AT_ONCE)
     found, count = await _outside(session, [one for formers in kept for one in formers], tree), 0
     while len(found) not in (0, count):  # A walk misses what is added or moved within the tree meanwhile.
         found, count = await _outside(session, found, await _Tree.of(session, top, links=links)), len(found)
+    return found
+
+
+async def _kept_under_each_key(session: Session, for_writers: bool, place: tuple[Cap, str]) -> list[Former]:
+    """A write cap also leads to the history from before each removal of a named person."""
+    (keeper, path), found = place, await _kept_in(session, place)
+    for old in await session.file(keeper).past.old_keys() if for_writers else ():
+        found += [one._replace(keeper=keeper) for one in await _kept_in(session, (old, path))]
     return found
 
 

@@ -12,6 +12,7 @@ import errno
 from contextlib import suppress
 
 from tenfold.base.database_files import LOCK_BYTES, LOG_INDEX
+from tenfold.client.api.masked_caps import LEASE, lease_section, revealed
 from tenfold.client.directory.databases import is_database
 from tenfold.client.directory.lease import TERM_S
 from tenfold.client.directory.session import Session
@@ -20,7 +21,6 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError, RefusedError, vouched
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
-from tenfold.frontends.masked_caps import LEASE, lease_section, revealed
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.handles import Handle

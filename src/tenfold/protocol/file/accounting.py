@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.protocol.file.holding import takes_back
 from tenfold.protocol.file.reading import LIARS
 
 OVERDRAFT_BYTES = 1 << 20
@@ -25,7 +26,8 @@ def file_bytes(share_bytes: float) -> int:
 def limit_for(quota_bytes: int, head: Header | None, header: Header) -> int:
     """In bytes of one share, what the owner may store once `header` has followed `head`."""
     overdraws = header.section(Tag.OVERDRAFT) or (head and header.size < head.size)
-    return share_bytes(quota_bytes) + (share_bytes(OVERDRAFT_BYTES) if overdraws else 0)
+    quotas = 2 if takes_back(header) else 1  # A file is copied before it is closed, and no quota may prevent that.
+    return quotas * share_bytes(quota_bytes) + (share_bytes(OVERDRAFT_BYTES) if overdraws else 0)
 
 
 def grid_total(reports: Sequence[int], scale: float) -> float:

@@ -65,6 +65,7 @@ class Removal:
         self._freed: set[Entry] = set()
         self._trashes: set[Cap] = set()
         """Those that exist, or that someone may be making."""
+        self._keeping_past: set[Cap] = set()
 
     async def free(self, row: Entry, above: frozenset[Cap] = frozenset(), rescuer: Rescuer = lambda _: None) -> None:
         """Deletes the pointers of a discarded row, and its file unless that has another name."""
@@ -72,6 +73,8 @@ class Removal:
         if row in self._freed or cap in above:
             return
         register = Register(self._session, row) if row.register else None
+        if row.keeps_past and not row.next_cap:
+            self._keeping_past.update(row.caps)
         if not await keep_strays(self._session, row):
             for old in row.pointers:
                 await self.delete_file(old.write_cap(), missing_ok=True)
@@ -95,7 +98,7 @@ class Removal:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if not cap.directory:
                 await self.delete_file(cap, missing_ok=True, before=before, replaced=True)
-                if Label.split(row.name):  # It may have given way into history.
+                if Label.split(row.name) and cap not in self._keeping_past:  # It may have given way into history.
                     await self._session.file(cap).forget_if_deleted()
             if register:
                 await LinkCopies(self._session, row, Ending.DELETED).record()
@@ -253,7 +256,11 @@ class Removal:
         """With `missing_ok`, a file that is still on its way is kept from arriving, and no pointer is followed."""
         with suppress(*[NotFoundError] * missing_ok):
             await self._session.file(cap).delete(
-                missing_ok=missing_ok, itself=missing_ok, before=before, replaced=replaced
+                missing_ok=missing_ok,
+                itself=missing_ok,
+                before=before,
+                replaced=replaced,
+                keep_history=cap in self._keeping_past,
             )
         self._session.chores.progress += 1
 

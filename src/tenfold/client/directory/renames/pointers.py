@@ -113,7 +113,7 @@ class Terms(NamedTuple):
     def movable(self, entry: Entry) -> Entry:
         if self.pin and entry.mark != self.pin:
             raise ReplacedError(entry.name)
-        return entry.but(given=True, own_use=False) if self.leaves_share and entry.counted else entry
+        return entry.but(given=True, own_use=False, by_name=False) if self.leaves_share and entry.counted else entry
 
 
 class SameFile(Exception):

@@ -299,7 +299,9 @@ def _watch(holder: Holder, row: Entry) -> None:
         chores.start(holder.cap, row.name, partial(watch, row.renaming.turn))
 
 
-async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False, own_use: bool = False) -> Cap:
+async def give_cap(
+    holder: Holder, entry: Entry, *, must_note: bool = False, own_use: bool = False, by_name: bool = False
+) -> Cap:
     """Restores keep private content from whatever is noted as given, so a cap for others `must_note` it.
 
     Release 0.7.0 would hand out a cap that is marked for `own_use` without taking that mark off.
@@ -312,12 +314,14 @@ async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False, own
     ):
         with suppress(TenfoldError):  # The file's own cap works too.
             entry = await legacy_renames.finish(holder, entry)
-    if (cap := await lasting_cap(holder.session, entry)) and entry.pointer_given:
+    is_first_bare = entry.by_name and not (by_name or own_use)
+    if (cap := await lasting_cap(holder.session, entry)) and entry.pointer_given and not is_first_bare:
         return cap
 
     async def mark_given(rows: Rows) -> Cap | None:
         """A file that a move has brought gets the name's pointers only as its row is rewritten."""
         if (now := await rows.get(entry.name)) and now.cap == entry.cap:
+            now = now if own_use else now.giving(by_name=by_name)
             if cap := await lasting_cap(holder.session, now):
                 await rows.set(now.name, now.but(pointer_given=True))
                 return cap
@@ -326,7 +330,7 @@ async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False, own
 
     if entry.counted and isinstance(holder.cap, WriteCap):
         await holder.mend(entry)
-        if cap or not entry.given or (entry.own_use and not own_use):
+        if cap or is_first_bare or not entry.given or (entry.own_use and not own_use):
             with suppress(*[TenfoldError] * (not must_note)), preparing():
                 cap = await holder.edit(mark_given) or cap
         elif entry.kind is Kind.DIRECTORY:

@@ -102,6 +102,7 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
         return heir
     pointers = tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS]
     was = heir.was or (() if heir.may_be_known or heir.register else old.was)
+    heir = heir.but(by_name=(heir.by_name or old.by_name) and not (heir.has_bare_cap or old.has_bare_cap))
     heir = heir.but(pointer_given=heir.pointer_given or old.pointer_given or old.given)
     return heir.but(pointers=pointers, turn=succession.turn, was=was, predecessor=_predecessor(old, succession))
 

@@ -11,6 +11,7 @@ it must first save the copy again, and then deletes the copy unless someone has.
 
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
+Nor is one that named people may have been given. For them, see `Heirs`, the old files keep their history.
 A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
 Its hidden rows are freed at once: their files have old caps, and whoever held them can no longer reach the directory.
 Each directory is visited once. Its copy is sealed until the end, so no file can slip into it: see `sealing.py`.
@@ -22,7 +23,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
-from typing import NamedTuple, get_args
+from typing import NamedTuple, Protocol, get_args
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.adding.successors import take_place_of
@@ -85,6 +86,13 @@ class Name(NamedTuple):
     entry: Entry
 
 
+class Heirs(Protocol):
+    """The named people who are to keep their shares. See `sharing/giving.py`."""
+
+    async def announce(self, former: Sequence[Cap], new: WriteCap) -> bool:
+        """The file with these caps is about to be closed. Returns whether anyone has been given the new one."""
+
+
 async def own_aliases(aliases: Directory, alias: str, cap: WriteCap, *, is_top: bool) -> list[Name]:
     """The aliases of a directory, which must have no other name. It does not know what is above it.
 
@@ -131,7 +139,7 @@ async def call_off(name: Name) -> None:
     async def forget(rows: Rows) -> None:
         now = await rows.get(entry.name)
         if is_open and now and now.next_cap == new:
-            await rows.set(now.name, now.but(next_cap=None))
+            await rows.set(now.name, now.but(next_cap=None, keeps_past=False, stays_given=False))
             if now.register:
                 await rows.discard(Entry.for_cap(now.name, Register(session, now.superseded()).file.cap, owned=True))
 
@@ -151,11 +159,13 @@ async def call_off(name: Name) -> None:
 class Unsharing:
     """Of one file or tree."""
 
-    def __init__(self, session: Session, aliases: Directory | None, choice: Choice | None = None) -> None:
+    def __init__(
+        self, session: Session, aliases: Directory | None, choice: Choice | None = None, heirs: Heirs | None = None
+    ) -> None:
         """`choice` says what becomes of links that lead out of the tree. Without one, they are refused."""
         if choice not in (None, *get_args(Choice)):
             raise BadInputError(f"links must be 'keep' or 'copy', not {choice!r}")
-        self._session, self._choice = session, choice
+        self._session, self._choice, self._heirs = session, choice, heirs
         self._copies_links = choice == "copy"
         self._links = Relinking(session, aliases)
         self._seal = Seal(session.peers.host.random.randbytes(KEY_BYTES))
@@ -270,19 +280,25 @@ class Unsharing:
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
         times: tuple[Stat, Stat] | None = None
         hidden: list[Entry] = []
-        is_exposed = bool(recorded and inside)
+        is_exposed = bool(recorded and (inside or any(name.entry.keeps_past for name in names)))
         seal = self._seal if new.directory and not is_exposed else None
         if new.directory:  # Another unsharing must not count on a seal that the copy will not have.
             await sealing.lift(self._session, entry.write_cap, but=self._seal)
         try:
-            names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
+            names = [
+                Name(holder, await holder.edit(partial(_record, old, new, bool(self._heirs)))) for holder, old in names
+            ]
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
                 if legacy_marks.is_half_renamed(old):
                     await legacy_renames.turn(holder, old)
             former = [*former, *_caps(names)]
             await self._links.expect(former, new)
+            if self._heirs and any(old.is_given for _, old in names) and await self._heirs.announce(former, new):
+                names = [Name(holder, await holder.edit(partial(_note_given, old))) for holder, old in names]
             with self._session.trash.sparing(entry.write_cap):
-                times = await (copy := _Copy(self._session, names, new, seal, self._copies_links)).take_over()
+                times = await (
+                    copy := _Copy(self._session, names, new, seal, self._copies_links, bool(self._heirs))
+                ).take_over()
             hidden = [row for row in copy.rows if row.hidden]
             if shown := [row for row in copy.rows if row.cap and row.cap.index in self._fresh]:
                 self._refusal = ConflictError(f"the link {shown[0].name!r} has shown a new cap to the old ones")
@@ -311,14 +327,14 @@ class Unsharing:
         for error in filter(None, [await asyncio.shield(chore) for chore in freeing]):
             raise error
         if not entry.counted:
-            await self._session.file(entry.write_cap).delete(itself=True)
+            await self._session.file(entry.write_cap).delete(itself=True, keep_history=bool(self._heirs))
         if new.directory:
             await self._give_up(Directory(self._session, new), hidden)
         elif not inside:
             await each(names, self._give_up_replaced)
         if is_exposed:
             names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
-            return await self._move(names, inside=True, former=former)
+            return await self._move(names, inside=inside, former=former)
         await self._links.relink_aliases(former)
         if seal and await sealing.seal_of(self._session, new) != seal:
             raise ConflictError(f"someone else is unsharing {entry.name!r} too")
@@ -400,8 +416,15 @@ class _Copy:
     """
 
     def __init__(
-        self, session: Session, names: list[Name], new: WriteCap, seal: Seal | None, copies_links: bool
+        self,
+        session: Session,
+        names: list[Name],
+        new: WriteCap,
+        seal: Seal | None,
+        copies_links: bool,
+        keeps_past: bool,
     ) -> None:
+        self._keeps_past = keeps_past
         self._session, self._names, self._seal = session, names, seal
         self._entry = names[0].entry
         self._old = session.file(self._entry.write_cap)
@@ -426,7 +449,7 @@ class _Copy:
                 await self._old.look(self._copy)  # This takes long, so other writers are not yet kept waiting.
                 if not self._cap.directory:
                     await bar_copy(self._session, self._entry.write_cap, self._cap)
-                await self._old.point(self._close)
+                await self._old.point(self._close, keep_history=self._keeps_past)
                 assert self._copied
                 return self._copied, self._known
         raise ConflictError(f"someone else is unsharing {self._entry.name!r} too")
@@ -457,6 +480,9 @@ class _Copy:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
             take_place_of(version, self._old.cap, self._cap, draft)
+            if self._keeps_past:
+                name_cap = (self._entry.pointers or self._entry.caps)[0].write_cap()
+                draft.sections[Tag.OLD_KEY] = pointer.naming_old_key(self._cap, name_cap, version.header)
             await conflicts.take_over(self._old.cap, version.header, displaced, draft)
             for cap in self._entry.pointers:
                 with suppress(NotFoundError):
@@ -562,12 +588,21 @@ def _tokens(names: list[Name]) -> list[int]:
     return [name.entry.token for name in names]
 
 
-async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
+async def _note_given(old: Entry, rows: Rows) -> Entry:
+    entry = await rows.found(old.name, old)
+    if entry.next_cap != old.next_cap:
+        raise NoSuchEntryError
+    await rows.set(entry.name, entry := entry.but(stays_given=True))
+    return entry
+
+
+async def _record(old: Entry, new: WriteCap, keeps_past: bool, rows: Rows) -> Entry:
     """This also calls off any move of the entry, which would leave the fresh key behind."""
     entry = await rows.found(old.name, old)
     if entry.next_cap not in (None, new) or entry.register != old.register:
         raise NoSuchEntryError
     entry = await legacy_renames.with_strays(rows.session, entry)
+    entry = entry.but(keeps_past=entry.keeps_past or keeps_past)
     await rows.set(entry.name, entry := legacy_marks.unstamped(entry).but(next_cap=new, state=State.NAMED))
     return entry
 

@@ -4,6 +4,7 @@ from functools import partial
 
 from aiohttp import web
 
+from tenfold.client.api.change_logs import cap_for_reader
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.moves.leaving import HOME
@@ -19,7 +20,6 @@ from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
-from tenfold.frontends.change_logs import cap_for_reader
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import node_of
 

@@ -30,6 +30,7 @@ from tenfold.base.database_files import (
 )
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.api.masked_caps import LEASE, revealed
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
@@ -39,7 +40,6 @@ from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.frontends.masked_caps import LEASE, revealed
 from tenfold.frontends.sync.disk.content import open_file
 from tenfold.frontends.sync.disk.system import is_locked
 

@@ -16,6 +16,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.base.tasks import stop
+from tenfold.client.api.change_logs import provide_log
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.hints.change_log import (
@@ -30,7 +31,6 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
-from tenfold.frontends.change_logs import provide_log
 
 HINT_DIGITS = 2 * HINT_BYTES
 RETRY_S, REFUSED_S = 3.0, 30.0

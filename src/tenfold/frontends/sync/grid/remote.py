@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 
 from tenfold.base import system
 from tenfold.base.database_files import database_of
+from tenfold.client.api.change_logs import log_of
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -23,7 +24,6 @@ from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.changes import ChangeLogs

@@ -1,0 +1,230 @@
+"""Giving someone a share, and taking it back. `rules.py` has the rules that make these steps safe.
+
+Taking a right away:
+
+1. The list of people notes it, and the person's grant follows.
+2. The share moves to fresh keys, as by `unshare`, but the old files keep their history. Each fresh key of a share, be
+   it the top or one inside, goes into the list and then into the grants before its old file is closed.
+3. The list drops the note.
+
+Each step can be repeated, and until step 3 a repeat does all of them. A fresh key that an earlier attempt has chosen
+may be in the grant of someone who has since been removed, so that file moves twice: see `unshare/unsharing.py`.
+"""
+
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+
+from tenfold.client.api.change_logs import provide_log
+from tenfold.client.directory.aliases import is_top
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import BeingUnsharedError, PathError, finishing, preparing
+from tenfold.client.directory.names import clean_name, fold
+from tenfold.client.directory.path import GridPath, Paths
+from tenfold.client.directory.trees.nesting import way_down
+from tenfold.client.directory.unshare.outward_links import Choice
+from tenfold.client.sharing import rules
+from tenfold.client.sharing.receiving import living_cap
+from tenfold.client.sharing.records import ID_BYTES, Access, Grant, People, Person, Record, Share, code_for, people_of
+from tenfold.errors import BadInputError, ConflictError, DeletedError, RefusedError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import KEY_BYTES
+
+_ATTEMPTS = 4
+
+
+class Giving:
+    def __init__(self, grid: Paths) -> None:
+        self._grid = grid
+        self.book = people_of(grid, grid.secret)
+
+    async def add(self, path: GridPath, name: str, access: Access, links: Choice | None, *, force: bool) -> str:
+        """Returns the person's code, unless `note_told` has been called for it."""
+
+        def add(book: People) -> None:
+            book.people.setdefault(name, Person(str(WriteCap(random.randbytes(KEY_BYTES)))))
+            book.shares = [share for share in book.shares if (share.id, share.cap, share.next) not in ended]
+            if not (shares := rules.shares_of(book, (cap, *entry.caps))):
+                book.shares += (
+                    shares := [Share(random.randbytes(ID_BYTES).hex(), path.name or str(path.root), str(cap))]
+                )
+            for share in [share for share in shares if name in share.people] or shares[:1]:
+                rules.set_access(book, share, name, access)
+                share.path = str(path)
+
+        path, random = await self.home_of(path), self._grid.peers.host.random
+        book, trail = await self.book.read(), await path.trail()
+        name, entry = known_name(book, name), trail[-1]
+        shares = rules.shares_of(book, entry.caps)
+        if any(rules.exceeds(share.people.get(name), access) for share in shares):
+            _check_not_above(book, trail, name, access, path)
+        ended = [
+            (one.id, one.cap, one.next) for one in book.shares if name in one.people and await self._has_ended(one)
+        ]
+        had_it = any(not rules.exceeds(access, share.people.get(name)) for share in shares)
+        cap = await path.cap_for_people(force=force or had_it, for_writers=access == "write")
+        await self._provide_log(cap)
+        book = await self.book.change(add)
+        with finishing(f"{name} may not have {path} yet, so repeat the command"):
+            await self.publish(book, [name])
+            shares = rules.shares_of(book, [cap])
+            if access == "read" and any(name in share.stale for share in shares):
+                await self._move(path, links)
+            elif not _leads_on(shares, await path.row()):
+                raise BeingUnsharedError(str(path))
+        return "" if book.people[name].has_code else code_for(book.people[name].grant)
+
+    async def note_told(self, name: str) -> None:
+        def note(book: People) -> None:
+            if person := book.people.get(known_name(book, name)):
+                person.has_code = True
+
+        await self.book.change(note)
+
+    async def remove(self, path: GridPath, name: str, links: Choice | None) -> bool:
+        """False if they had no right there, and no removal was left to finish."""
+
+        def remove(book: People) -> None:
+            for share in rules.shares_of(book, trail[-1].caps):
+                rules.set_access(book, share, name, None)
+
+        path = await self.home_of(path)
+        book, trail = await self.book.read(), await path.trail()
+        name = person_named(book, name)
+        _check_not_above(book, trail, name, None, path)
+        if not any(name in (*one.people, *one.stale) for one in rules.shares_of(book, trail[-1].caps)):
+            await self._check_not_inside(book, trail[-1].write_cap, name, path)
+            await self.publish(book, [name])
+            return False
+        book = await self.book.change(remove)
+        with finishing(f"{name} may still reach some of {path}, so repeat the command"):
+            await self.publish(book, [name])
+            await self._move(path, links)
+        return True
+
+    async def forget(self, name: str, ids: Iterable[str] = ()) -> None:
+        """Ends their code, and drops them from the shares with these ids. They must have no other."""
+
+        def forget(book: People) -> None:
+            for share in book.shares:
+                if name in (*share.people, *share.stale) and share.id not in ids:
+                    raise ConflictError(f"{share.path} has just been shared with {name}")
+                share.people.pop(name, None)
+                share.stale.pop(name, None)
+            book.people.pop(name, None)
+            rules.settle(book, (), {})
+
+        await self.end_grant((await self.book.read()).people[name])
+        await self.book.change(forget)
+
+    async def end_grant(self, person: Person) -> None:
+        with preparing():
+            await self._grid.file(person.grant).delete(missing_ok=True, itself=True)
+
+    async def publish(self, book: People, names: Iterable[str]) -> None:
+        async def publish(name: str) -> None:
+            grant = Record(self._grid, book.people[name].grant, Grant)
+            try:
+                await grant.change(partial(rules.update, newer=rules.grant_for(book, name)))
+            except DeletedError:
+                if rules.grant_for(book, name).shares:
+                    raise RefusedError(f"'tenfold share forget' was cut off for {name}, so repeat that") from None
+
+        await each(sorted({*names} & book.people.keys()), publish)
+
+    async def home_of(self, path: GridPath) -> GridPath:
+        """The path by which it can be moved to fresh keys. Raises if there is none: it could not be taken back."""
+        if isinstance(path.root, str) and (await self._grid.aliases.entry(path.root)).grant:
+            raise RefusedError(f"{path.root}: is shared with you, and only its owner can say who has it")
+        entry = await (path := await self.from_the_top(path)).row()
+        entry.write_cap.write_cap()
+        if not (entry.counted or (not path.names and isinstance(path.root, str) and is_top(entry))):
+            raise PathError(f"{path} is only a link or a cap; share it by the path where it lives")
+        return path
+
+    async def from_the_top(self, path: GridPath) -> GridPath:
+        """An alias may stand for a directory inside another of the member's."""
+        await path.entry()
+        trail = await self._grid.aliases.own_trail(path.root) if isinstance(path.root, str) else []
+        if not trail or (not trail[1:] and trail[0].name == path.root):
+            return path
+        return GridPath(self._grid, trail[0].name, (*(entry.name for entry in trail[1:]), *path.names))
+
+    async def _move(self, path: GridPath, links: Choice | None) -> None:
+        """Steps 2 and 3."""
+        seen = rules.shares_of(await self.book.read(), (await path.entry()).caps)
+        await path.unshare(links=links, heirs=(heirs := _Heirs(self, rules.limits_of(seen))))
+        await each({*heirs.fresh.values()}, self._provide_log)
+        book = await self.book.change(partial(rules.settle, seen=seen, fresh=heirs.fresh))
+        with suppress(TenfoldError):  # This only spares them a look at the old file.
+            await self.publish(
+                book, [name for share in book.shares if share.id in heirs.fresh for name in share.people]
+            )
+
+    async def _provide_log(self, cap: Cap) -> None:
+        """A reader's synced folder cannot make the log by which it would hear of changes."""
+        with suppress(TenfoldError):  # Without one, changes only take longer.
+            if cap.directory:
+                await provide_log(self._grid, cap)
+
+    async def _has_ended(self, share: Share) -> bool:
+        return not await living_cap(self._grid, share)
+
+    async def _check_not_inside(self, book: People, top: Cap, name: str, path: GridPath) -> None:
+        for share in book.shares:
+            cap = await living_cap(self._grid, share) if name in (*share.people, *share.stale) else None
+            if cap and (way := await way_down(self._grid, top, cap)):
+                inner = "/".join(edge.entry.name for edge in reversed(way))
+                raise PathError(f"{name} does not have {path}, but has {inner!r} in it; remove them from that")
+
+
+class _Heirs:
+    """Those who are to follow one move to fresh keys."""
+
+    def __init__(self, giving: Giving, limits: rules.Limits) -> None:
+        self._giving, self._limits = giving, limits
+        self.fresh: dict[str, Cap] = {}
+
+    async def announce(self, former: Sequence[Cap], new: WriteCap) -> bool:
+        if not rules.shares_of(await self._giving.book.read(), former):
+            return False
+        book = await self._giving.book.change(partial(rules.announce, former=former, new=new, limits=self._limits))
+        shares = rules.shares_of(book, [new])
+        await self._giving.publish(book, [*self._limits, *(name for share in shares for name in share.people)])
+        self.fresh |= {share.id: new for share in shares}
+        return any(share.people for share in shares)
+
+
+def known_name(book: People, name: str) -> str:
+    """As the list spells it, if it has it. Neither case nor Unicode form nor spacing tells two people apart."""
+    name = fold(" ".join(name.split()))
+    with suppress(BadInputError):
+        if clean_name(name.replace("/", "-")) and all(map(_may_be_in_name, name)):
+            return next((known for known in book.people if known.casefold() == name.casefold()), name)
+    raise BadInputError("a person's name has 1 to 255 bytes, and no control characters")
+
+
+def _may_be_in_name(letter: str) -> bool:
+    return letter.isprintable() or letter in "\u200c\u200d"
+
+
+def person_named(book: People, name: str) -> str:
+    if (name := known_name(book, name)) not in book.people:
+        raise BadInputError(f"you share nothing with {name!r}; 'tenfold share list' shows with whom you do")
+    return name
+
+
+def _leads_on(shares: list[Share], row: Entry) -> bool:
+    """Whether the grants will lead to the row's file, even if a move to fresh keys began as they were written."""
+    return any(
+        (share.cap in row.caps or share.next in row.caps) and row.next_cap in (None, share.next) for share in shares
+    )
+
+
+def _check_not_above(book: People, trail: list[Entry], name: str, access: Access | None, path: GridPath) -> None:
+    for depth, entry in enumerate(trail[:-1]):
+        for share in rules.shares_of(book, entry.caps):
+            if rules.exceeds(share.people.get(name), access) or name in share.stale:
+                outer = GridPath(path.grid, path.root, path.names[:depth])
+                raise RefusedError(f"nothing was changed: {name} would still reach {path} through {outer}")

@@ -1,0 +1,201 @@
+"""A member's list of people, their list of the grants that they have accepted, and a grant. Each is a file of JSON."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from copy import deepcopy
+from functools import lru_cache
+from typing import Annotated, Generic, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.shortages.overdraft import Sections, making, overdrawing
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.draft import Draft
+from tenfold.config.codes import decode_code, encode_code, is_code
+from tenfold.errors import (
+    BadInputError,
+    BygoneError,
+    DeletedError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UnvouchedError,
+)
+from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap, parse_cap
+from tenfold.format.crypto import tagged_hash
+
+FORMAT = 1
+MOST_BYTES = 1 << 22
+ID_BYTES = 8
+_CODE_START = b"share\1"
+
+_parsed = lru_cache(4096)(parse_cap)
+
+Access = Literal["read", "write"]
+_Id = Annotated[str, Meta(pattern=rf"^[0-9a-f]{{{2 * ID_BYTES}}}\Z")]
+
+
+class Granted(Struct):
+    """A share as one person gets it."""
+
+    id: _Id
+    name: str
+    cap_text: str = field(name="cap")
+    next_text: str = field(name="next", default="")
+
+    def __post_init__(self) -> None:
+        for cap in filter(None, (self.cap, self.next)):
+            if isinstance(cap, VerifyCap):
+                raise ValueError
+
+    @property
+    def cap(self) -> Cap:
+        return _parsed(self.cap_text)
+
+    @property
+    def next(self) -> Cap | None:
+        """Takes the place of `cap` once that says "deleted"."""
+        return _parsed(self.next_text) if self.next_text else None
+
+    def lead_to(self, cap: Cap, then: Cap | None = None) -> None:
+        self.cap_text, self.next_text = str(cap), str(then or "")
+
+
+class Share(Granted):
+    """A share as its owner has it, with write caps."""
+
+    path: str = ""
+    """Where it was last seen. This is only shown."""
+    people: dict[str, Access] = {}
+    stale: dict[str, int] = {}
+    """Those who may have more of its keys than they are to, each with the serial at which they lost the right."""
+
+
+class Person(Struct):
+    grant_text: str = field(name="grant")
+    has_code: bool = False
+
+    @property
+    def grant(self) -> Cap:
+        return _parsed(self.grant_text)
+
+
+class _Versioned(Struct):
+    format: int = FORMAT
+
+
+class People(_Versioned):
+    serial: int = 0
+    """Rises with each change."""
+    people: dict[str, Person] = {}
+    shares: list[Share] = []
+
+
+class Grant(_Versioned):
+    serial: int = 0
+    """Of the list that it was made from."""
+    shares: list[Granted] = []
+
+
+class Accepted(_Versioned):
+    grants: dict[str, list[_Id]] = {}
+    """By read cap, the shares that have had an alias. One that the member has removed does not come back."""
+
+
+R = TypeVar("R", People, Grant, Accepted)
+
+
+class _Unchanged(Exception):
+    """Ends an edit without a save."""
+
+
+class Record(Generic[R]):
+    """One of these files. Until it is made, it counts as empty."""
+
+    def __init__(self, session: Session, cap: Cap, kind: type[R]) -> None:
+        self.file = session.file(cap)
+        self._kind: type[R] = kind
+
+    async def read(self) -> R:
+        try:
+            return await self.file.look(self._parse)
+        except DeletedError:
+            raise
+        except UnvouchedError:
+            raise BygoneError("a list of shares", "'tenfold revive' with no argument") from None
+        except NotFoundError:
+            return self._kind()
+
+    async def change(self, function: Callable[[R], object]) -> R:
+        """Returns what it has become. `function` changes it in place, and runs again if another device saves first."""
+        outcome = self._kind()
+
+        async def save(sections: Sections) -> None:
+            async def edit(draft: Draft) -> None:
+                nonlocal outcome
+                before = await self._parse(draft)
+                function(outcome := deepcopy(before))
+                if outcome == before and draft.size:
+                    raise _Unchanged
+                if isinstance(outcome, People):
+                    outcome.serial += 1
+                if len(raw := msgspec.json.encode(outcome)) > MOST_BYTES:
+                    raise RefusedError("the list of shares is full")
+                await draft.truncate(0)
+                await draft.write(0, raw)
+                draft.sections |= sections
+
+            with suppress(_Unchanged):
+                await self.file.edit(edit, keep_base=False)
+
+        try:
+            await overdrawing(save)
+        except NotFoundError:
+            await self.read()
+            await self.make()
+            await overdrawing(save)
+        return outcome
+
+    async def make(self) -> bool:
+        return await making(lambda sections: self.file.create(b"", None, new_key=False, sections=sections))
+
+    async def revive(self) -> bool:
+        """As `File.revive`. One of which nothing is left begins empty."""
+        try:
+            await self.read()
+            return False
+        except BygoneError:
+            with suppress(UnavailableError):
+                return await self.file.revive()
+            return await self.file.revive(b"")
+
+    async def _parse(self, version: Snapshot | Draft) -> R:
+        if not version.size:
+            return self._kind()
+        with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+            raw = await version.read(0, min(version.size, MOST_BYTES))
+            if msgspec.json.decode(raw, type=_Versioned).format != FORMAT:
+                raise RefusedError("a list of shares needs a newer release of Tenfold")
+            return msgspec.json.decode(raw, type=self._kind)
+        raise RefusedError("a list of shares cannot be decoded")
+
+
+def people_of(session: Session, secret: bytes) -> Record[People]:
+    return Record(session, WriteCap(tagged_hash("people", secret)), People)
+
+
+def accepted_of(session: Session, secret: bytes) -> Record[Accepted]:
+    return Record(session, WriteCap(tagged_hash("accepted", secret)), Accepted)
+
+
+def code_for(grant: Cap) -> str:
+    return encode_code(_CODE_START + grant.read_cap().body)
+
+
+def grant_in(code: str) -> ReadCap:
+    payload = decode_code(code) if is_code(code) else b""
+    if not payload.startswith(_CODE_START) or len(payload) != len(_CODE_START) + ReadCap.body_bytes:
+        raise BadInputError("that is not a code from 'tenfold share add'")
+    return ReadCap(payload.removeprefix(_CODE_START))

@@ -1,0 +1,77 @@
+"""`tenfold share`, on real servers."""
+
+import json
+import os
+import secrets
+
+import pytest
+
+from tests.live_grid import tenfold
+from tests.operations.test_cooperative import Member
+
+
+@pytest.fixture
+def member(shared_grid):
+    """Each has a name that no other test uses."""
+
+    def member(name, **options):
+        made = Member(shared_grid, name := f"{name}-{secrets.token_hex(3)}", **options)
+        made.name = name
+        return made
+
+    return member
+
+
+def share(owner, path, other, *options):
+    code = owner("share", "add", path, other.name, *options).text.splitlines()[-1]
+    other("share", "accept", code)
+    return code
+
+
+def test_a_ledger_is_shared_and_one_colleague_is_removed(member, tmp_path):
+    olga, ann, bob = member("olga"), member("ann"), member("bob")
+    olga("mkdir", "home:Spring accounts")
+    olga("put", "-", "home:Spring accounts/ledger", stdin=b"olga\n")
+    share(olga, "home:Spring accounts", ann, "--write")
+    share(olga, "home:Spring accounts", bob, "--write")
+    bob("append", "Spring-accounts:ledger", "-", stdin=b"bob\n")
+    kept = [bob("cap", "write", path).text for path in ("Spring-accounts:", "Spring-accounts:ledger")]
+
+    olga("share", "remove", "home:Spring accounts", bob.name)
+    ann("append", "Spring-accounts:ledger", "-", stdin=b"ann\n")
+    assert olga("get", "home:Spring accounts/ledger").text == "olga\nbob\nann"
+    assert b"no longer shared with you" in bob("get", "Spring-accounts:ledger", code=3).stderr
+    bob("ls", kept[0], code=3)
+    bob("append", kept[1], "-", stdin=b"more", code=3)
+    versions = json.loads(olga("history", "home:Spring accounts/ledger", "--json").text)
+    assert [version["author"] for version in versions] == [ann.name, bob.name, olga.name]
+
+    olga("put", "-", "home:minutes", stdin=b"agreed")
+    assert "code" not in olga("share", "add", "home:minutes", ann.name.upper()).text
+    tenfold("join", ann("recovery-code").text, "--home", tmp_path / "laptop")
+    assert tenfold("get", "minutes:", "--home", tmp_path / "laptop").text == "agreed"
+    ann("put", "-", "minutes:", stdin=b"forged", code=4)
+    olga("cap", "read", "home:minutes")
+    given = json.loads(olga("share", "list", "--json").text)["given"]
+    assert [(one["path"], one["people"], one["bare_cap"]) for one in given] == [
+        ("home:Spring accounts", {ann.name: "write"}, False),
+        ("home:minutes", {ann.name: "read"}, True),
+    ]
+    assert json.loads(ann("share", "list", "minutes:", "--json").text) == {
+        "given": [],
+        "received": [{"alias": "minutes", "kind": "file", "from": olga.name, "access": "read"}],
+    }
+
+
+def test_a_full_quota_does_not_block_a_removal(member):
+    olga, ann, bob = member("olga", quota="4 MB"), member("ann"), member("bob")
+    olga("mkdir", "home:team")
+    olga("put", "-", "home:team/film", stdin=(film := os.urandom(3_700_000)))
+    share(olga, "home:team", ann)
+    share(olga, "home:team", bob)
+    kept = bob("cap", "read", "team:film").text
+    olga("put", "-", "home:more", stdin=bytes(film[:400_000]), code=4)
+    olga("share", "remove", "home:team", bob.name)
+    bob("get", kept, code=3)
+    assert ann("get", "team:film").stdout == film
+    olga("put", "-", "home:more", stdin=bytes(film[:400_000]), code=4)
