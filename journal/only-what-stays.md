@@ -80,10 +80,29 @@ and from one in which the rival's was saved. So no rule with one round does bett
 | The same with a change of view | That is Byzantine agreement in full, with a leader among the holders. It should work, and is far larger than the rules that it would replace |
 | Show only what has a notice, and pass the notice on | It needs no fences at all, now that a save returns only with seven notices. But a cut-off save would stay hidden, and appear days later with somebody else's |
 
+## Locks, and a change of view for one case
+
+That left an edit dropped if four holders took the rival's write, of which one had lied about its fence or lost it with its disk. The last needed no liar. Nothing proved it impossible, so the second round was built after all.
+Its two objections had the same cause: a fenced holder's copy of the rival's write counts as an acknowledgement. Each is met without a leader.
+
+| Objection | Answer |
+|---|---|
+| The next save needs repair to take the rival's write past the fences | That save has claimed a higher number, so the copy is late and acknowledges nothing. Repair may then cross |
+| Ten honest holders can split five to five | A holder that has heard of the rival's write is never the first to lock. So once all ten have heard of it and none has locked, none ever will, and the fences move to the rival |
+
+`python -m model.locking` tries every order of steps with up to three liars, and finds a failure for each of five weakened rules. Nine answers are too few to move a fence: the tenth may hold a lock, which three liars make four.
+
+Locks made three rules needless: the eighth fence, the count of who is sure, and the test of whether every rival must have chosen the same twin. They also ended four stalls that had expected failures, among them
+"seven holders can neither decide it nor fence it". In the simulator a read waits under 4 s for the locks, as it did for the fences, because holders now ask again a quarter of a second after fencing.
+
+The cost is one new stall. If the rival's write wins the race at four to six holders, its writer dies too, and a holder is away, read caps get "unavailable" until that holder is back or replaced, or somebody saves.
+While a grid is upgraded, an edit beneath a rival's claim needs seven upgraded holders.
+
+Three first attempts failed. Fences that never move down left honest holders on a twin that had lost (seed 1651 of `model/triplets.py`). A holder that judged descent by its own headers took a grandchild for a rival, and never locked.
+And with only the regular tick, seven locks took over 6 s.
+
 ## What is left
 
-An edit that rests on fences is dropped if four holders take the rival's write. One of them must have lied about its fence, or lost it with its disk or slot.
-`test_what_fences_show_stays_although_holders_lie_or_put_up_none` has that as an expected failure.
 With no rival, an edit that only four hold and three more have heard of is still shown after 3 s, or three full disks would hide it. Liars among the four can take that back.
 
 ## Wrong guesses
@@ -105,27 +124,26 @@ in the same way, if no holder of that slot has had a share of it.
 | Holders | The read | Why |
 |---|---|---|
 | Four have a share, seven know it and no twin before it, and none holds a rival's claim | Returns it after 3 s, unless a save has ended meanwhile | No rival can get seven denials, no twin can win, and every stand-in will adopt it |
-| The same, but a rival has claimed | Returns it once eight have fenced it. Seven fences do if four knew it in time | One of the four may lie, so their word alone is not enough. A holder that is new in its slot or has lost its disk is *unsure*, and is not one of them |
-| The same, but some of the seven got a twin first, and have judged this one the winner | The same. Seven fences do only if eight answer and it is the highest twin, which four had first | The rival may have chosen another twin before the verdict |
+| The same, but a rival has claimed | Returns it once seven have fenced and then locked it | One of the four may lie, so their word alone is not enough. A holder that is new in its slot or has lost its disk is *unsure*, and is not one of them |
+| The same, but some of the seven got a twin first, and have judged this one the winner | The same | The rival may have chosen another twin before the verdict |
 | Four have found that it stays | Returns it | See below |
 | Seven lack it or got it late | Returns the one before | It was not saved, even if three of the seven lie. The next save may still build on it |
 | None of these | Asks again, and at its timeout says "unavailable" | Repair or the missing holders decide |
 
 Holders need no key to settle it. Repair tells all ten of a version that four hold, even before they have its share, and [judges twins](../docs/design.md#copies-of-a-device).
-When a notice is 10 s overdue, 3 s with twins, or 1 s beneath a rival's claim, each holder asks the others, and records that the version stays, or that seven got it late. From then on, a read needs no more
+When a notice is 10 s overdue, 3 s with twins, or about 1 s beneath a rival's claim, each holder asks the others, and records that the version stays, or that seven got it late. From then on, a read needs no more
 holders than it does for a saved version. If a file loses four holders before that, a read waits up to three timeouts for their stand-ins. On a grid of ten it is unavailable until a seventh holder
 is back. Fewer than seven answers never show an unconfirmed version: the other holders may have a twin of it, or may never hear of it. A save that has returned has its notice on seven, and reads from any four.
 
-Where a fence is needed, each holder first *fences* the version: under the claims that it has seen so far, it takes only writes that are built on it. That takes up to about 6 s. Behind eight fences a sleeping
-rival's version reaches too few servers to be built on, so the rival claims again and keeps the edit. A slot's next holder inherits the fence (`protocol/file/fences.py`).
+Where a fence is needed, each holder first *fences* the version: under the claims that it has seen so far, it takes only writes that are built on it. Each that sees seven fences then *locks* it. That takes up to about 4 s.
+A slot's next holder inherits the fence (`protocol/file/fences.py`).
 If readers have passed over a version that seven got late, and are stuck at one beneath it, the holders fence the upper one. They then no longer call it late, and it is returned.
 If four holders already have a rival's version that leaves it out, readers pass it over instead: that rival's claim had its seven denials.
 
 Several failed saves can still leave nothing to show, as when readers pass a version over, and the unfinished one beneath it is known to four holders but held by fewer. Any save ends that.
 So a reader with the write cap that has heard seven holders saves an empty change at its timeout, for which it allows one timeout more, and reads again. A reader with the read cap is told "unavailable", and `check`, `repair` and `status` exit with 3.
 
-Behind seven fences, three holders can still take the sleeping rival's write. Repair does not spread it to a fenced holder, and nobody builds on it while the fences and the silent holders could make seven.
-So the edit is dropped only if four holders take that write, of which one has lied about its fence. `python -m model.fencing` shows that one round of fences can do no better.
+Some holders can still take the sleeping rival's write. Four locks pass it over, and nobody builds on it unless seven holders have none. A slot's next holder inherits a lock that fewer than seven deny, as an *unsure* one, which counts for neither.
 An edit that only four have a share of can be dropped if some of them lie. Asking for more would leave such files unreadable while any holder is away, as `python -m model.deciding` shows.
 
 ### Overdue notices

@@ -1,71 +1,80 @@
-"""Would a second round among the holders end what `fencing.py` leaves? Run it with `python -m model.locking`.
+"""The second round among the holders, which ends what `fencing.py` leaves. Run it with `python -m model.locking`.
 
-A holder *locks* the unfinished version once it has seen seven fences, and a read needs seven locks. A later writer
-keeps the version on four locks, takes the rival's on seven answers without one, and otherwise waits.
+An unfinished version lies beneath a rival's claim, and the rival's write leaves it out. The search tries every order
+of the honest holders' steps. Up to three liars tell each asker whatever suits, and acknowledge everything.
 
-That is safe with three liars and any number of holders that missed the fence, and ten answers always decide. But it
-rests on a fenced holder's never taking the rival's version, not even from repair. Honest holders that a race has split
-can then show neither version to a read cap, until somebody saves. The product does not use it.
+A holder fences the version or takes the rival's write. It locks on seven fences unless it has heard of that write, and
+on four locks in any case. Once all ten have heard of the write and none has locked, a fenced holder may take it too.
+A read shows the version on seven locks, and seven acknowledgements save the rival's. A later writer keeps the version
+on four locks, may take the rival's on seven answers without one, and otherwise waits.
 """
 
 from collections.abc import Iterator
-from itertools import product
 from typing import NamedTuple
 
-from model.fencing import FENCED, HOLDERS, LIARS, QUORUM, RIVAL, WAIT
+from model.fencing import HOLDERS, LIARS, QUORUM
+
+BUGS = "six locks show it", "four copies cross a fence", "nine may cross", "hearsay bars no lock", "fences never move"
 
 
 class World(NamedTuple):
-    """How many honest holders have locked, only fenced, and taken the rival's version, and how many lie."""
+    """How many honest holders are in each state. `heard` have fenced, and know of the rival's write."""
 
-    locks: int
-    fences: int
-    rivals: int
-    liars: int
+    idle: int
+    fenced: int = 0
+    heard: int = 0
+    locked: int = 0
+    rivals: int = 0
+    may_cross: bool = False
+    """Some holder has had the answers that let it move its fence, and may act on them at any time."""
 
-    def required(self) -> set[str]:
-        return {one for one, count in ((FENCED, self.locks), (RIVAL, self.rivals)) if count + self.liars >= QUORUM}
-
-    def answers(self) -> Iterator[tuple[int, int]]:
-        """With a lock, and without."""
-        counts = self.locks, self.fences + self.rivals, self.liars, self.liars
-        for locks, others, *lies in product(*(range(count + 1) for count in counts)):
-            if sum(lies) <= self.liars and locks + others + sum(lies) >= QUORUM:
-                yield locks + lies[0], others + lies[1]
+    def step(self, before: str, after: str) -> Iterator["World"]:
+        if getattr(self, before):
+            yield self._replace(**{before: getattr(self, before) - 1, after: getattr(self, after) + 1})
 
 
-def worlds(*, repair_crosses_fences: bool) -> Iterator[World]:
-    for liars, locks, fences in product(range(LIARS + 1), range(HOLDERS + 1), range(HOLDERS + 1)):
-        if (rivals := HOLDERS - liars - locks - fences) >= 0 and (not locks or locks + fences + liars >= QUORUM):
-            yield World(locks, fences, rivals, liars)
-            if repair_crosses_fences and rivals + liars > LIARS:
-                yield World(locks, 0, rivals + fences, liars)
+def steps(world: World, liars: int, bug: str) -> Iterator[World]:
+    yield from world.step("idle", "fenced")
+    yield from world.step("idle", "rivals")
+    if world.rivals + liars > LIARS:
+        yield from world.step("fenced", "heard")
+    # Answers may be old, so a fence counts although its holder has since moved it.
+    has_seven = world.fenced + world.heard + world.locked + world.rivals * world.may_cross + liars >= QUORUM
+    if has_seven:
+        yield from world.step("fenced", "locked")
+    if world.locked + liars > LIARS or (has_seven and bug == "hearsay bars no lock"):
+        for state in "idle", "fenced", "heard":
+            yield from world.step(state, "locked")
+    needed = {"four copies cross a fence": LIARS + 1, "nine may cross": HOLDERS - 1, "fences never move": HOLDERS + 1}
+    if world.heard + world.rivals + liars >= needed.get(bug, HOLDERS):
+        yield world._replace(may_cross=True)
+    if world.may_cross:
+        yield from world.step("heard", "rivals")
 
 
-def rule(locks: int, others: int) -> str:
-    return FENCED if locks > LIARS else RIVAL if others >= QUORUM else WAIT
+def fault(world: World, liars: int, bug: str) -> str:
+    is_shown = world.locked + liars >= QUORUM - (bug == "six locks show it")
+    is_saved = world.rivals + liars >= QUORUM
+    if is_shown and HOLDERS - world.locked >= QUORUM:
+        return "a writer drops what a read has shown"
+    if is_saved and world.locked + liars > LIARS:
+        return "a writer drops the rival's save"
+    is_last = all(after == world for after in steps(world, liars, bug))
+    return "ten honest holders do not decide" if is_last and not (liars or is_shown or is_saved) else ""
 
 
-def unsafe(*, repair_crosses_fences: bool) -> list[World]:
-    return [
-        world
-        for world in worlds(repair_crosses_fences=repair_crosses_fences)
-        if any(rule(*heard) != WAIT and world.required() - {rule(*heard)} for heard in world.answers())
-    ]
-
-
-def unreadable(*, repair_crosses_fences: bool) -> list[int]:
-    """The numbers of fences among ten honest holders with which neither version ever reaches seven."""
-    splits = ((fences, HOLDERS - fences) for fences in range(HOLDERS + 1))
-    return [
-        fences
-        for fences, rivals in splits
-        if max(fences, rivals) < QUORUM and not (repair_crosses_fences and rivals > LIARS)
-    ]
+def failure(bug: str = "") -> str:
+    for liars in range(LIARS + 1):
+        seen, left = set(), [World(HOLDERS - liars)]
+        while left:
+            if (world := left.pop()) not in seen:
+                seen.add(world)
+                if found := fault(world, liars, bug):
+                    return f"{found}, with {liars} liars: {world}"
+                left += steps(world, liars, bug)
+    return ""
 
 
 if __name__ == "__main__":
-    for crosses in False, True:
-        print(f"repair {'crosses' if crosses else 'respects'} fences:", end=" ")
-        print(f"{len(unsafe(repair_crosses_fences=crosses))} unsafe worlds,", end=" ")
-        print(f"unreadable with {unreadable(repair_crosses_fences=crosses)} fences")
+    for one in "", *BUGS:
+        print(f"{one or 'the rules':26} {failure(one) or 'ok'}")

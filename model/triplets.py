@@ -1,7 +1,7 @@
 """Two or three copies of one device use the same claim, and stop. Run it with `python -m model.triplets`.
 
 `twins.py` searches every state for two copies and no rival. More have too many, so this plays random schedules with the
-product's own rules. Honest holders take the versions in any order, judge them and fence them, from any seven to ten
+product's own rules. Honest holders take the versions in any order, judge, fence and lock them, from any seven to ten
 answers. A rival, which may be one of the copies, gathers grants and chooses its base, and may write at any later time.
 
 Once a read has shown a version, no read or save may choose another. In the end ten holders must decide.
@@ -35,7 +35,8 @@ class Schedule:
     def answer(self, at):
         state, granted = self.states[at], self.grants.get(at)
         late = [header.id for header in state.headers() if granted and header.version not in granted.known]
-        return replace(answer(state, at), claimed=state.claimed, late=late, fenced=state.fence and state.fence.version)
+        fenced = state.fence and state.fence.version
+        return replace(answer(state, at), claimed=state.claimed, late=late, fenced=fenced, locks=state.locks)
 
     def heard(self, count=None):
         count = count or self.random.choice((QUORUM, *range(QUORUM, HOLDERS + 1)))
@@ -57,7 +58,8 @@ class Schedule:
     def fence(self, at, count=None):
         answers = self.heard(count)
         if any(one.claimed for one in answers) and (header := fences.needed_for(answers)):
-            self.states[at] = fences.put_up(self.states[at], header, CLAIM, Standing(at, False, 0))
+            self.states[at] = fences.put_up(self.states[at], header, CLAIM, Standing(at, False, 0), answers)
+        self.states[at] = fences.with_locks(self.states[at], answers)
 
     def claim(self, _):
         for at in self.random.sample(range(HOLDERS), self.random.randint(1, HOLDERS)):
@@ -68,19 +70,31 @@ class Schedule:
             overdue = len(self.grants) == HOLDERS or (self.random.random() < 0.5 and not self.own)
             self.rivals_base = choice(list(self.grants.values()), overdue=overdue, own=self.own)
 
-    def read(self):
-        """At worst, seven have just fenced the version in the way, and the other three will still take a rival's."""
+    def certain(self):
+        """A twin that no rival can have left out even without fences, which would hide a mistake in the twins' rules.
+
+        Four had it first and in time. Either seven had it first, or it is the highest that eight know of.
+        """
         answers = self.heard()
-        found = reading.choose(answers, more=False, overdue=True, floor=BASE.version)
-        if found.verdict is reading.Verdict.UNDECIDED and not any(one.fenced for one in answers):
-            answers[:QUORUM] = [replace(one, fenced=found.header.id) for one in answers[:QUORUM]]
-        return choice(answers, overdue=True, writing=False)
+        header = reading.choose(answers, more=False, overdue=True, floor=BASE.version).header
+        if header not in TRIPLETS or sum(header in one.own_copies() for one in answers) < reading.READ_QUORUM:
+            return None
+        backers = [one for one in answers if twins.backs(one, header)]
+        first = [one for one in backers if twins.backs(replace(one, votes=twins.Votes(one.votes.against)), header)]
+        is_highest = len(answers) > QUORUM and all(other <= header.version for one in answers for other in one.known)
+        is_timely = sum(header.id not in one.late for one in first) >= reading.READ_QUORUM
+        return header if is_timely and len(backers if is_highest else first) >= QUORUM else None
 
     def drops(self):
-        """Whether a read or a save that comes now could leave out what has been shown."""
-        read, base = self.read(), choice(self.heard(), overdue=True, own=self.own)
+        """Whether a read or a save that comes now could leave out what has been shown.
+
+        `locking.py` shows what becomes of a rival's write behind seven fences.
+        """
+        read, base = choice(self.heard(), overdue=True, writing=False), choice(self.heard(), overdue=True, own=self.own)
         self.shown = self.shown or (read if read in TRIPLETS else None)
-        is_fenced = sum(bool(state.fence) for state in self.states) >= reading.FENCE_QUORUM
+        if self.rivals_base and self.certain() not in (None, self.rivals_base):
+            return True
+        is_fenced = sum(bool(state.fence) for state in self.states) >= QUORUM
         return self.shown and not {read, base, None if is_fenced else self.rivals_base} <= {None, self.shown}
 
     def failure(self):
@@ -91,7 +105,7 @@ class Schedule:
             rng.choice(steps + [self.claim] * 3 * (step >= claims_from))(rng.randrange(HOLDERS))
             if step % 3 == 2 and self.drops():
                 return "shown and dropped"
-        for step in self.repair, self.repair, self.repair, self.fence:
+        for step in self.repair, self.repair, self.repair, self.fence, self.fence:
             for at in range(HOLDERS):
                 step(at, HOLDERS)
         if self.drops():

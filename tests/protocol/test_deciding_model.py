@@ -54,6 +54,10 @@ def test_one_round_of_fences_survives_three_faults_and_no_rule_survives_four():
     assert (fencing.undecidable(faults=3), fencing.undecidable(faults=4)) == ([], [fencing.Heard(6, 4)])
 
 
-def test_a_second_round_is_safe_only_at_the_price_of_files_that_ten_honest_holders_cannot_show():
-    assert not locking.unsafe(repair_crosses_fences=False) and locking.unsafe(repair_crosses_fences=True)
-    assert locking.unreadable(repair_crosses_fences=False) == [4, 5, 6]
+def test_with_locks_three_liars_drop_nothing_and_ten_honest_holders_always_decide():
+    assert locking.failure() == ""
+
+
+@pytest.mark.parametrize("bug", locking.BUGS)
+def test_each_rule_of_locking_is_needed(bug):
+    assert locking.failure(bug)

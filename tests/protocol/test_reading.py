@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tenfold.format.statements import parse_statement
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.locks import Lock
 from tenfold.protocol.file.reading import Answer, Verdict, choose, forced_floor, is_acknowledged
 from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.membership.view import Standing
@@ -23,12 +24,14 @@ def answer(server, text):
     """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness.
 
     l: it heard of 2 only after it had granted that claim. f: it has found that 2 stays. F: it has fenced 2.
+    L: it has locked 2.
     """
     copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
     doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
     report = Report(Standing(server, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
     report.late, report.staying = [V2.id] * ("l" in text), [V2.id] * ("f" in text)
     report.fenced = V2.id if "F" in text else None
+    report.locks = (Lock(V2.id, 9),) * ("L" in text)
     return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
 
 
@@ -95,12 +98,11 @@ def test_with_seven_witnesses_a_reader_takes_only_a_version_that_stays():
     assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNDECIDED
 
 
-def test_four_that_knew_a_version_in_time_decide_only_behind_seven_fences_and_once_the_writers_are_overdue():
-    for told in "12 12 12 12 12cl 12cl 12cl 1c", "12cF 12cF 12cF 12cF 12clF 12clF 12cl":
+def test_four_that_knew_a_version_in_time_decide_only_behind_seven_locks():
+    for told in "12 12 12 12 12cl 12cl 12cl 1c", "12cF " * 10, "12cFL " * 6 + "12cF " * 4:
         assert chosen(told, overdue=True) == Verdict.UNDECIDED
-    told = "12cF 12cF 12cF 12cF 12clF 12clF 12clF"
-    assert chosen(told, more=True) == chosen(f"{told} 1c") == Verdict.ASK_AGAIN
-    assert chosen(told) == chosen(f"{told} 1c", overdue=True) == V2
+    told = "12cFL " * 7
+    assert chosen(told, more=True) == chosen(told) == chosen(f"{told} 1c", overdue=True) == V2
     assert chosen("12 12 12 12 1c 1c 1c 1c", more=True) == chosen("12 12 12 12 1 1") == Verdict.ASK_AGAIN
     assert chosen("12 12 12 12 12cl 12cl 12cl", more=True) == Verdict.ASK_AGAIN
     assert chosen("12 12 12 12c 12cl 12cl 12cl") == Verdict.ASK_AGAIN

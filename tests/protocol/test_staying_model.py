@@ -6,6 +6,7 @@ Holders differ only in their histories, so a case is a multiset of those. A hist
     r  the server restarts, which changes the stamp          t     a new tenure begins, after a stand-in's
     f  it fences the version                                 w     the rival's version arrives, unless it is fenced out
     h  it adopts the version without a share                 x, g  a child of the version arrives, and it fences that
+    l  it has locked what it has fenced
 """
 
 import functools
@@ -14,9 +15,11 @@ from itertools import combinations, combinations_with_replacement
 import pytest
 from msgspec.structs import replace
 
+from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import parse_statement
-from tenfold.protocol.file import accept, fences, grants
-from tenfold.protocol.file.reading import FENCE_QUORUM, LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
+from tenfold.protocol.file import accept, fences, grants, locks
+from tenfold.protocol.file.locks import Lock
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
 from tenfold.protocol.file.state import Copy, Fence, FileState
 from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.membership.view import Standing, Tenure, Term, View
@@ -49,6 +52,8 @@ def state_after(slot, history):
         return accept.with_copy(state, Copy(RIVAL, slot, 0))
     if event in "fg":
         return fences.put_up(state, UNFINISHED if event == "f" else CHILD, CLAIMS["C"], standing(slot, history))
+    if event == "l":
+        return replace(state, locks=(Lock(state.fence.version, state.fence.sequence),))
     if event == "h":
         return accept.with_doubt(state, UNFINISHED)
     if event == "x":
@@ -66,11 +71,26 @@ def answer(slot, history, *, recorded=True):
     )
     report.unsure = grants.unsure(state.grant, state.claimed, state.headers(), state.floor(), now) if recorded else []
     report.fenced, report.fenced_to = (state.fence.version, state.fence.sequence) if state.fence else (None, 0)
+    report.locks = state.locks
     return Answer.of(bytes([slot]), True, report, parse_statement)
 
 
+def answers_of(case, recorded=True):
+    return [answer(slot, history, recorded=recorded) for slot, history in enumerate(case) if history is not SILENT]
+
+
+def locked(case, recorded=True):
+    """Each holder that has a fence asks the others, and locks the version if it may."""
+    fenced = [history for history in case if history and {*history} & {*"fg"}]
+    if len(fenced) < WRITE_QUORUM:
+        return tuple(case)
+    heard = answers_of(case, recorded)
+    has_lock = {history: fences.with_locks(state_after(0, history), heard).locks for history in set(fenced)}
+    return tuple(history + "l" if has_lock.get(history) else history for history in case)
+
+
 def read(case, *, overdue, more=False, recorded=True):
-    heard = [answer(slot, history, recorded=recorded) for slot, history in enumerate(case) if history is not SILENT]
+    heard = answers_of(locked(case, recorded), recorded)
     choice = choose(heard, more=more, overdue=overdue, floor=BASE.version)
     return choice.header if choice.verdict is Verdict.FOUND else None
 
@@ -78,13 +98,18 @@ def read(case, *, overdue, more=False, recorded=True):
 def rival_can_drop(case):
     """It wakes, gets the grants that it lacks, and hears the seven that knew least when they granted its claim.
 
-    Its version must then reach three holders.
+    Its version then reaches every holder that lets it in, and a later writer must choose that.
     """
-    if sum(not fences.keeps_out(state_after(slot, history or ""), RIVAL) for slot, history in enumerate(case)) < 3:
-        return False
     granted = [answer(slot, (history or "").partition("c")[0]) for slot, history in enumerate(case)]
     seven = sorted(granted, key=lambda grant: len(grant.known))[:WRITE_QUORUM]
-    return choose(seven, more=False, overdue=True, floor=BASE.version, writing=True).header == BASE
+    if choose(seven, more=False, overdue=True, floor=BASE.version, writing=True).header != BASE:
+        return False
+    if not any("f" in (history or "") for history in case):
+        return True
+    after = after_the_rivals_write([history or "" for history in locked(case)])
+    sevens = (sorted(after, key=lambda one: bool(one.locks))[:WRITE_QUORUM], after)
+    bases = (choose(heard, more=False, overdue=True, floor=BASE.version, writing=True) for heard in sevens)
+    return any((base.verdict, base.header) == (Verdict.FOUND, RIVAL) for base in bases)
 
 
 def cases(*histories):
@@ -102,7 +127,7 @@ def dropped(case, **options):
     def is_shown(case):
         return any(read(case, overdue=overdue, **options) == UNFINISHED for overdue in (False, True))
 
-    return any(is_shown(one) and rival_can_drop(one) for one in {case, behind_fences(case)})
+    return any(rival_can_drop(one) and is_shown(locked(one)) for one in {case, behind_fences(case)})
 
 
 def decided(case):
@@ -173,11 +198,11 @@ def test_what_a_read_returns_stays_although_slots_have_changed_hands():
         assert case.count(SILENT) > LIARS or not dropped(case), case
 
 
-def test_eight_holders_decide_by_fences_where_they_are_unsure():
+def test_seven_holders_decide_by_fences_where_they_are_unsure():
     fenced = 0
     for case in cases("vc", "cv", "cvt", "vctC", SILENT):
         heard = [answer(slot, history) for slot, history in enumerate(case) if history]
-        if len(heard) >= FENCE_QUORUM and fences.needed_for(heard):
+        if len(heard) >= WRITE_QUORUM and fences.needed_for(heard):
             assert read(case, overdue=True) is None
             assert read([history and history + "f" for history in case], overdue=True) == UNFINISHED, case
             fenced += 1
@@ -189,7 +214,7 @@ def test_eight_holders_decide_by_fences_where_they_are_unsure():
 def test_no_read_goes_below_what_was_shown_once_the_rivals_version_has_arrived():
     for case in cases("vcC", "cvC", "cvtC", "vcCf", "cvCf", "cvtCf"):
         if sum(history[0] == "c" for history in case) >= WRITE_QUORUM and read(case, overdue=True) == UNFINISHED:
-            assert read([history + "w" for history in case], overdue=True) == UNFINISHED, case
+            assert read([history + "w" for history in locked(case)], overdue=True) == UNFINISHED, case
 
 
 def test_ten_holders_decide_once_they_all_have_the_rivals_version_late():
@@ -212,11 +237,21 @@ def test_holders_decide_by_fencing_a_late_child_of_what_readers_can_neither_show
 def test_once_a_read_has_shown_that_child_no_read_shows_less_whatever_the_rival_does():
     for case in cases(*BENEATH_A_CHILD, "vcxg", "cxg", "chtxg"):
         if read(case, overdue=True) == CHILD:
-            later = [history + "w" for history in case]
-            assert sum(state_after(*one).head == RIVAL for one in enumerate(later)) < 3, case
+            later = [history + "w" for history in locked(case)]
+            assert sum(state_after(*one).head == RIVAL for one in enumerate(later)) <= LIARS, case
             for first in range(10):
                 seven = [history if (slot - first) % 10 >= LIARS else SILENT for slot, history in enumerate(later)]
                 assert read(seven, overdue=True) in (CHILD, None), case
+
+
+def test_fences_do_not_move_down_from_a_child_so_four_of_those_draw_the_rest_up():
+    for above in range(1, WRITE_QUORUM):
+        heard = answers_of(("cvxg",) * above + ("vcxf",) * (10 - above))
+        for one in heard[above:]:
+            one.unsaved = [CHILD.id]
+        assert fences.needed_for(heard) == (CHILD if above > LIARS else UNFINISHED), above
+    state = state_after(0, "cvxg")
+    assert fences.put_up(state, UNFINISHED, CLAIMS["C"], standing(0, ""), heard) == state
 
 
 def test_a_holder_does_not_rule_out_what_it_has_fenced():
@@ -225,8 +260,9 @@ def test_a_holder_does_not_rule_out_what_it_has_fenced():
     assert ruled_out.findings and fenced.findings == accept.with_findings(fenced, {CHILD.id: False}).findings == ()
 
 
-def test_the_search_finds_a_dropped_version_behind_seven_fences(monkeypatch):
-    monkeypatch.setattr("tenfold.protocol.file.reading.FENCE_QUORUM", FENCE_QUORUM - 1)
+def test_the_search_finds_a_dropped_version_if_fences_need_no_locks(monkeypatch):
+    monkeypatch.setattr("tenfold.protocol.file.fences.with_locks", lambda state, _: state)
+    monkeypatch.setattr(locks, "is_locked", lambda _, heard: sum(bool(one.fenced) for one in heard) >= WRITE_QUORUM)
     assert any(dropped(case) for case in cases("vc", "cv", "cvf", "cvtf"))
 
 
@@ -238,19 +274,18 @@ def test_a_holder_whose_disk_may_have_lost_a_grant_is_unsure_of_what_is_below_an
 
 
 def test_a_fence_does_not_count_against_a_version_that_its_holder_had_before():
-    case = ("vcf",) * 3 + ("cvf",) * 4 + ("cvtf",)
-    assert read(case, overdue=True) == UNFINISHED
-    heard = [answer(slot, history) for slot, history in enumerate(case)]
+    heard = answers_of(("vcf",) * 3 + ("cvf",) * 4)
+    assert fences.with_locks(state_after(0, "vcf"), heard).locks == (Lock(UNFINISHED.id, 60),)
     heard[3] = replace(heard[3], copies=[*heard[3].copies, (RIVAL, 3)])
-    assert choose(heard, more=False, overdue=True, floor=BASE.version).verdict is Verdict.UNDECIDED
+    assert not fences.with_locks(state_after(0, "vcf"), heard).locks
 
 
 def test_a_spare_share_does_not_make_a_base_of_a_rival_that_eight_have_fenced_out():
     case = ("vcf",) * 3 + ("cvf",) * 4 + ("cvtf", "cv", "cv")
     assert read(case, overdue=True) == UNFINISHED
-    heard = [answer(slot, history + "w") for slot, history in enumerate(case)]
+    heard = answers_of([history + "w" for history in locked(case)])
     heard[9] = replace(heard[9], copies=[*heard[9].copies, (RIVAL, 0)])
-    assert choose(heard[3:], more=False, overdue=True, writing=True).verdict is Verdict.SHORT
+    assert set(later_choices(heard)) == {UNFINISHED}
 
 
 def test_a_fence_is_stored_and_inherited_but_never_above_a_signed_claim():
@@ -271,8 +306,9 @@ def test_a_server_that_has_yet_to_catch_up_records_no_grant():
     assert accept.with_grant(state_after(0, ""), CLAIMS["c"], joining).grant is None
 
 
-def test_the_search_finds_a_dropped_version_where_holders_keep_no_record():
-    assert any(dropped(case, recorded=False) for case in cases(*HISTORIES))
+def test_only_the_holders_record_lets_a_read_pass_a_late_version_over():
+    case = ("vc",) * 3 + ("cv",) * 7
+    assert (read(case, overdue=True), read(case, overdue=True, recorded=False)) == (BASE, None)
 
 
 def test_the_record_is_stored_and_goes_once_a_later_version_is_saved():
@@ -289,8 +325,13 @@ def test_what_a_read_returns_stays_although_one_holder_lies_that_it_knew_it_in_t
 def after_the_rivals_write(case):
     """It reaches every holder that has no fence, and repair then takes it wherever it may."""
     heard = [answer(slot, history + "w") for slot, history in enumerate(case)]
+    if sum(RIVAL.version in one.known for one in heard) < NEEDED_SHARES:
+        return heard
     kept_out = [fences.keeps_from_repair(state_after(*one), RIVAL, heard) for one in enumerate(case)]
-    taken = [answer(slot, history.replace("f", "") + "w") for slot, history in enumerate(case)]
+    taken = [
+        replace(answer(slot, history.replace("f", "").replace("l", "") + "w"), locks=heard[slot].locks)
+        for slot, history in enumerate(case)
+    ]
     return [old if is_kept_out else new for old, new, is_kept_out in zip(heard, taken, kept_out, strict=True)]
 
 
@@ -303,42 +344,103 @@ def later_choices(answers):
                 yield choice.header
 
 
-FOUR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="four holders of the rival's write may be a save's")
-FAULTS = [(liars, unfenced) for liars in range(1, LIARS + 1) for unfenced in range(LIARS + 1 - liars)]
-
-
-@pytest.mark.parametrize(
-    ("liars", "unfenced"), [*FAULTS, *(pytest.param(*one, marks=FOUR) for one in [(1, 3), (3, 1)])]
-)
+@pytest.mark.parametrize("unfenced", range(LIARS + 1))
+@pytest.mark.parametrize("liars", range(1, LIARS + 1))
 def test_what_fences_show_stays_although_holders_lie_or_put_up_none(liars, unfenced):
-    """Liars say that they knew it in time and have fenced it. They did neither, and take the rival's write."""
-    faults = liars + unfenced
-    for in_time in range(0 if faults <= LIARS else LIARS + 1 - liars, LIARS + 1):
+    """Liars say that they knew it in time and have fenced and locked it. They did not, and take the rival's write."""
+    for in_time in range(LIARS + 1):
         honest = behind_fences(("vc",) * in_time + ("cv",) * (10 - liars - in_time), 10 - liars - unfenced)
-        if read((*honest, *["vcf"] * liars), overdue=True) != UNFINISHED:
-            pytest.fail("it should have been shown")
-        assert set(later_choices(after_the_rivals_write((*honest, *["cv"] * liars)))) == {UNFINISHED}, in_time
-        assert faults >= LIARS or not rival_can_drop((*honest, *["cv"] * liars)), in_time
+        told = locked((*honest, *["vcf"] * liars))
+        assert read(told, overdue=True) == UNFINISHED
+        assert set(later_choices(after_the_rivals_write((*told[:-liars], *["cv"] * liars)))) == {UNFINISHED}, in_time
 
 
-def test_ten_holders_decide_wherever_a_rivals_write_has_raced_their_fences():
-    for fenced in range(11):
-        heard = after_the_rivals_write(("cvtf",) * fenced + ("cvt",) * (10 - fenced))
-        base = choose(heard, more=False, overdue=True, floor=BASE.version, writing=True)
-        assert (base.verdict, base.header) == (Verdict.FOUND, UNFINISHED if fenced >= WRITE_QUORUM else RIVAL)
+@pytest.mark.parametrize("fenced", range(LIARS + 1))
+def test_three_liars_locks_do_not_undo_a_rivals_save(fenced):
+    heard = after_the_rivals_write(("cvfl",) * LIARS + ("cvf",) * fenced + ("cv",) * (WRITE_QUORUM - fenced))
+    assert set(later_choices(heard)) == {RIVAL}
+
+
+def test_a_writer_decides_on_ten_answers_wherever_a_rivals_write_has_raced_their_fences_and_locks():
+    for fenced, has_locked in ((one, two) for one in range(11) for two in range(one + 1 if one >= WRITE_QUORUM else 1)):
+        case = ("cvtfl",) * has_locked + ("cvtf",) * (fenced - has_locked) + ("cvt",) * (10 - fenced)
+        base = choose(after_the_rivals_write(case), more=False, overdue=True, floor=BASE.version, writing=True)
+        assert (base.verdict, base.header) == (
+            Verdict.FOUND,
+            UNFINISHED if has_locked > LIARS or fenced > WRITE_QUORUM else RIVAL,
+        )
+
+
+def knowing_the_rival(slot, history):
+    one = answer(slot, history)
+    return replace(one, known=one.known | {RIVAL.version: RIVAL}, unheld=[RIVAL.id])
+
+
+def test_a_fence_moves_to_a_rival_only_once_all_ten_know_it_and_none_has_locked():
+    state = accept.with_doubt(state_after(0, "cvf"), RIVAL)
+    heard = [knowing_the_rival(slot, "cvf") if slot < 5 else answer(slot, "cvw") for slot in range(10)]
+    assert fences.keeps_from_repair(replace(state, claim=CLAIMS["c"]), RIVAL, heard)
+    for first, is_moved in (
+        (heard[:1], True),
+        ([], False),
+        ([answer(0, "cvf")], False),
+        ([knowing_the_rival(0, "cvfl")], False),
+    ):
+        moved = fences.put_up(state, RIVAL, CLAIMS["C"], standing(0, ""), [*first, *heard[1:]])
+        assert (moved.fence.version == RIVAL.id, fences.keeps_out(moved, RIVAL)) == (is_moved, not is_moved)
+
+
+def test_fenced_holders_that_have_heard_of_a_rivals_write_do_not_make_a_read_show_it():
+    fenced = [replace(knowing_the_rival(slot, "cvf"), claimed=40, late=[]) for slot in range(5)]
+    heard = fenced + [answer(slot, "cvw") for slot in range(5, 10)]
+    assert choose(heard, more=False, overdue=True).verdict is Verdict.UNDECIDED
+    assert fences.needed_for(heard) == RIVAL
+
+
+def test_a_holder_that_knows_of_a_rival_locks_only_after_four_others():
+    state = accept.with_doubt(state_after(0, "cvf"), RIVAL)
+    for others in range(WRITE_QUORUM + 1):
+        heard = answers_of(("vcfl",) * others + ("vcf",) * (WRITE_QUORUM - others))
+        assert bool(fences.with_locks(state, heard).locks) == (others > LIARS)
+
+
+def test_a_holder_locks_nothing_below_a_claim_that_it_holds():
+    state = accept.with_claim(state_after(0, "vcf"), claim(80))
+    assert not fences.with_locks(state, answers_of(("vcfl",) * WRITE_QUORUM)).locks
+
+
+def test_locks_do_not_pass_over_a_write_that_may_descend_from_their_version():
+    grandchild = version(41, saved=BASE, parent=CHILD.id)
+    heard = answers_of(("vcfl",) * 4)
+    assert locks.is_locked_out(RIVAL, heard, [BASE, UNFINISHED, RIVAL])
+    assert not locks.is_locked_out(grandchild, heard, [BASE, UNFINISHED, grandchild])
+
+
+def test_a_lock_is_stored_and_inherited_as_unsure_unless_seven_deny_it():
+    state, other = state_after(0, "cvfl"), state_after(1, "cvf")
+    assert FileState.decode(state.encode()).locks == state.locks == (Lock(UNFINISHED.id, 60),)
+    told, unsure = (
+        unpack_state(pack_state(replace(state, locks=(Lock(UNFINISHED.id, 10**9),)))),
+        Lock(UNFINISHED.id, 60, False),
+    )
+    assert adopt(FileState(), BASE.index, [told, *[other] * 6]).locks == (unsure,)
+    assert adopt(FileState(), BASE.index, [told, *[other] * 7]).locks == ()
+    assert adopt(state, BASE.index, [other] * 6).locks == state.locks
+    assert adopt(state, BASE.index, [other] * 7).locks == (unsure,)
+    assert accept.with_notice(state, version(81, saved=version(80))).locks == ()
 
 
 def test_a_writer_counts_a_fenced_holders_hearsay_of_the_rival_as_a_denial():
-    heard = after_the_rivals_write(("vcf",) * 7 + ("cv",) * 3)
-    heard[0] = replace(heard[0], known=heard[0].known | {RIVAL.version: RIVAL}, unheld=[RIVAL.id])
-    assert set(later_choices(heard)) == {UNFINISHED}
+    heard = answers_of(("vcf",) * 7 + ("cvw",) * 3)
+    heard[0] = knowing_the_rival(0, "vcf")
+    assert choose(heard, more=False, overdue=True, writing=True).header == UNFINISHED
 
 
 def test_fences_count_only_once_they_are_raised_to_the_highest_claim():
     heard = [answer(*one) for one in enumerate(("vcf",) * 4 + ("cvf",) * 3)]
-    assert choose(heard, more=False, overdue=True).verdict is Verdict.FOUND
+    assert fences.with_locks(state_after(1, "vcf"), heard).locks
     heard[0] = replace(heard[0], claimed=80)
-    assert choose(heard, more=False, overdue=True).verdict is Verdict.UNDECIDED
+    assert not fences.with_locks(state_after(1, "vcf"), heard).locks
     assert fences.needed_for(heard) == UNFINISHED
     raised = fences.put_up(state_after(0, "vcf"), UNFINISHED, claim(80), standing(0, ""))
     assert raised.fence == Fence(80, UNFINISHED.id)
@@ -352,6 +454,5 @@ def test_a_fence_lets_through_what_is_built_on_its_version():
     assert fences.keeps_out(adopt(FileState(), BASE.index, [state_after(0, "vcf")]), CHILD)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rival's write could still reach the other three")
 def test_seven_holders_decide_where_one_is_unsure():
     assert read(("vcf",) * 3 + ("cvf",) * 3 + ("cvtf",) + (SILENT,) * 3, overdue=True)

@@ -7,14 +7,18 @@ from msgspec.structs import replace
 
 from model import triplets
 from model.twins import BASE, answer, choice, repaired, signed
-from tenfold.protocol.file import accept, recovery, twins
+from tenfold.protocol.file import accept, reading, recovery, twins
+from tenfold.protocol.file.locks import Lock
 from tests.simulation.planted import edit
 
 SEEDS = range(400)
 
 
 def behind_seven_fences(answers, header):
-    return [replace(one, fenced=header.id) for one in answers[:7]] + answers[7:]
+    """The first seven fence it, and lock it if they then may."""
+    fenced = [replace(one, fenced=header.id) for one in answers[:7]] + answers[7:]
+    locks = (Lock(header.id, triplets.CLAIM.sequence),) * reading.is_fenced_in(header, fenced)
+    return [replace(one, locks=locks) for one in fenced[:7]] + fenced[7:]
 
 
 def holders(text):
@@ -41,7 +45,7 @@ def test_no_schedule_drops_one_that_was_shown_and_ten_always_decide():
 
 
 BUGS = {
-    "a verdict needs no fence": ("reading._stays", "trusts_verdicts or one.claimed <= version.sequence", "True"),
+    "a verdict needs no fence": ("reading._stays", "one.claimed <= header.sequence", "True"),
     "one that knows neither twin decides": ("twins._firm_denials", "header.version, met", "header.version, witnesses"),
     "a writer gives way to four copies": ("twins._beats", "_firm_denials(high, witnesses)", "4"),
     "a writer gives way at once": ("twins._beats", "(overdue or len(witnesses) == TOTAL_SHARES)", "True"),
@@ -84,8 +88,9 @@ def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_ha
     later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("1 1 0 0 0 1 1 1 1 1")]
     for one in later[5:7]:
         one.late = [triplet(1).id]
-    for one in [*later[:2], *later[5:]][:fences]:
-        one.fenced = triplet(1).id
+    if fences:
+        first = behind_seven_fences([*later[:2], *later[5:], *later[2:5]], triplet(1))
+        later = [*first[:2], *first[7:], *first[2:7]]
     shown = choice(later, overdue=True, writing=False)
     assert (rivals_base, shown) == (triplet(0), triplet(1) if fences else None)
     write = signed(triplets.CLAIM.sequence, 9, parent=rivals_base.id, saved=BASE.version)

@@ -1,13 +1,13 @@
 """A sleeping rival cannot drop what a read has shown, although a holder has lost its record of the rival's claim."""
 
 import asyncio
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
-from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Look, Report
 from tests.simulation.by_hand import Hand
-from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh, sleep_and_die
 from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
@@ -83,7 +83,7 @@ async def fenced(world, file):
 
 
 @simulated(seeds=range(2))
-async def test_all_ten_fence_although_eight_will_do(world):
+async def test_all_ten_fence_although_seven_will_do(world):
     file, _, _ = await unsure(world)
     await asyncio.sleep(40)
     assert await fenced(world, file) == 10
@@ -101,13 +101,13 @@ async def fenced_out_but_for_two(world):
     return file, holders[7:9], unfenced
 
 
-@simulated()
-async def test_a_write_that_is_fenced_out_but_for_two_is_passed_over_once_seven_deny_it(world):
+@simulated(converges=False)
+async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_are_down(world):
     file, down, unfenced = await fenced_out_but_for_two(world)
     await asyncio.sleep(2)
+    assert len(shown := await read_afresh(world, file.cap)) == 17
     down[0].start()
     await asyncio.sleep(5)
-    assert len(shown := await read_afresh(world, file.cap)) == 9
     await file.append(b"!")
     assert await file.read() == shown + b"!"
     unfenced.release()
@@ -137,19 +137,28 @@ async def test_it_is_fenced_soon_after_a_long_split_has_healed(world, cut_off):
     assert len(await read_afresh(world, file.cap) or b"") == 9
 
 
-async def fenced_out_but_for_three(world):
+async def before_the_rivals_write(world, fences):
     """The rival has left the version out although four knew it in time, as if one of those had lied to it."""
     file, hand, draft, starved = await unfinished(world, 4)
-    base, unfenced = (await hand.look(hand.holders[9])).head, hand.holders[7:]
+    base = (await hand.look(hand.holders[9])).head
     sequence = base.sequence + 1000
     assert all([await hand.claim(server, sequence) for server in hand.holders])
     for server in hand.holders[4:]:
         await hand.send(draft, server)
-    world.hold(Look, sources=unfenced)
+    unfenced = world.hold(Look, sources=hand.holders[fences:])
     starved.lift()
     await asyncio.sleep(20)
-    assert (await fenced(world, file), await read_afresh(world, file.cap)) == (7, b"shown")
-    rival = hand.sign(base, b"rival", sequence, saved=base.version)
+    assert await fenced(world, file) == fences
+    return file, hand, hand.sign(base, b"rival", sequence, saved=base.version), unfenced
+
+
+async def fenced_out_but_for_three(world, liars=0):
+    """Liars forget their fences and all that they have found, once the version has been shown."""
+    file, hand, rival, _ = await before_the_rivals_write(world, 7)
+    assert await read_afresh(world, file.cap) == b"shown"
+    world.hold(Look, sources=hand.holders[:liars])
+    for server in hand.holders[:liars]:
+        await server.server.shares.learn(file.cap.index, partial(replace, fence=None, locks=(), findings=()))
     for server in hand.holders:
         await hand.send(rival, server)
     return file, hand
@@ -162,8 +171,67 @@ async def test_what_seven_fences_have_shown_is_kept_although_the_other_three_tak
     assert await read_afresh(world, file.cap) == b"shown"
 
     writer = world.device(timeout_s=5)
-    unheard = world.hold(Report, sources=hand.holders[:3], targets=[writer])
-    assert isinstance(await outcome((await writer.open(file.cap)).append(b"?")), UnavailableError)
-    unheard.lift()
+    world.hold(Report, sources=hand.holders[:3], targets=[writer])
     await (await writer.open(file.cap)).append(b"!")
     assert await read_afresh(world, file.cap) == b"shown!"
+
+
+@simulated(converges=False)
+async def test_a_write_that_is_fenced_out_but_for_three_blocks_no_save_while_one_holder_is_away(world):
+    file, hand = await fenced_out_but_for_three(world)
+    hand.holders[0].kill()
+    await asyncio.sleep(30)
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == b"shown!"
+
+
+@pytest.mark.parametrize("emptied", [1, 3, 5])
+@simulated(converges=False)
+async def test_what_seven_fences_have_shown_is_kept_although_they_lose_their_disks(world, emptied):
+    file, hand = await fenced_out_but_for_three(world)
+    for server in hand.holders[:emptied]:
+        await empty(world, server)
+        await asyncio.sleep(20)
+    await asyncio.sleep(40)
+    assert await read_afresh(world, file.cap) == b"shown"
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == b"shown!"
+
+
+@pytest.mark.parametrize("liars", [1, 3])
+@simulated(converges=False)
+async def test_what_seven_fences_have_shown_is_kept_although_some_of_them_take_the_rivals_write(world, liars):
+    file, _ = await fenced_out_but_for_three(world, liars)
+    for _ in range(6):
+        assert await read_afresh(world, file.cap) in (b"shown", None)
+        await asyncio.sleep(10)
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == b"shown!"
+
+
+async def raced(world, fences):
+    """The rival's write reaches every holder but the few that have fenced the version, and the rival dies."""
+    file, hand, rival, unfenced = await before_the_rivals_write(world, fences)
+    for server in hand.holders:
+        await hand.send(rival, server)
+    unfenced.lift()
+    return file, hand
+
+
+@pytest.mark.parametrize("fences", [4, 5, 6])
+@simulated()
+async def test_ten_holders_show_a_rivals_write_that_has_won_the_race_with_their_fences(world, fences):
+    file, _ = await raced(world, fences)
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) == b"rival"
+
+
+@pytest.mark.parametrize("away", [slice(0, 3), slice(8, 10), slice(4, 7)], ids=str)
+@simulated(converges=False)
+async def test_a_save_ends_that_race_while_holders_are_away(world, away):
+    file, hand = await raced(world, 5)
+    for server in hand.holders[away]:
+        server.kill()
+    await asyncio.sleep(30)
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == b"rival!"

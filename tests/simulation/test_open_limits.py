@@ -14,7 +14,7 @@ from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
-from tests.simulation.test_fences import empty, fenced_out_but_for_three, fenced_out_but_for_two
+from tests.simulation.test_fences import empty
 from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_refused_edits import taken_by_two_and_refused_by_five
 from tests.simulation.test_staying import unfinished
@@ -43,7 +43,7 @@ async def test_a_write_that_reached_two_does_not_hide_its_file_while_others_are_
     assert await read_afresh(world, file.cap) is not None
 
 
-@pytest.mark.parametrize("away", [0, pytest.param(3, marks=known("seven holders can neither decide it nor fence it"))])
+@pytest.mark.parametrize("away", [0, 3])
 @simulated(converges=False)
 async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file(world, away):
     file, hand, draft, starved = await unfinished(world, 2)
@@ -56,24 +56,6 @@ async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file
     starved.release()
     await asyncio.sleep(30)
     assert await read_afresh(world, file.cap) is not None
-
-
-@known("six fences cannot rule out the write that the other three holders have")
-@simulated(converges=False)
-async def test_a_write_that_is_fenced_out_but_for_three_blocks_no_save_while_one_holder_is_away(world):
-    file, hand = await fenced_out_but_for_three(world)
-    hand.holders[0].kill()
-    await asyncio.sleep(30)
-    await assert_saves(world, file.cap)
-
-
-@known("the next holder of a slot inherits its fence, but cannot say that the slot never took the rival's write")
-@simulated(converges=False)
-async def test_what_seven_fences_have_shown_is_kept_although_one_of_them_loses_its_disk(world):
-    file, hand = await fenced_out_but_for_three(world)
-    await empty(world, hand.holders[0])
-    await asyncio.sleep(60)
-    assert await read_afresh(world, file.cap) == b"shown"
 
 
 @pytest.mark.parametrize("later", ["child", "grandchild", "rival"])
@@ -211,11 +193,3 @@ async def test_seven_holders_save_although_the_rest_of_a_larger_grid_is_down(wor
 async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_while_three_are_away(world):
     file, _ = await taken_by_two_and_refused_by_five(world)
     assert await read_afresh(world, file.cap) == b"_"
-
-
-@known("the same holds for a write that eight have fenced out")
-@simulated(converges=False)
-async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_are_down(world):
-    file, _, _ = await fenced_out_but_for_two(world)
-    await asyncio.sleep(20)
-    assert len(await read_afresh(world, file.cap) or b"") == 17

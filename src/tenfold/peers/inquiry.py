@@ -19,6 +19,7 @@ from tenfold.protocol.file import accept, deletion, fences, reading, recovery
 from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.keepers import term_of
+from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Refused, Report
 
@@ -114,6 +115,12 @@ class Inquiry(Survey):
         highest = self.replies[max(self.answers.values(), key=lambda answer: answer.claimed).server]
         claim = self.peers.verified(highest.claim) if isinstance(highest, Report) and highest.claim else None
         return (header, claim) if isinstance(claim, Claim) else None
+
+    def fenced(self, state: FileState, standing: Standing) -> FileState:
+        """A holder's state, with the fence and the locks that the answers call for."""
+        if wanted := self.to_fence():
+            state = fences.put_up(state, *wanted, standing, self._heard())
+        return fences.with_locks(state, self._heard(), self.least_sequence) if self.complete else state
 
     def widely_held(self, *, only_needed: bool) -> list[Header]:
         """The versions of which four witnesses have their shares, the likeliest winner of any twins first.

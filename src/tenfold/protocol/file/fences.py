@@ -1,20 +1,20 @@
 """Making an unfinished version stay, when a rival that has claimed a higher number may still drop it.
 
-A rival drops a version if seven holders granted its claim before they knew that version. Say that three knew it in
-time, six got it late, and the tenth is new in its slot. If its predecessor was in time, a read may have shown the
-version. If not, the rival may wake and save without it. So a reader can neither show it nor pass it over. The same goes
-if the tenth says that it was in time, since it may lie, and for a twin whose verdicts came after a rival's claim.
+A rival drops a version if seven holders granted its claim before they knew that version. If four to six say that they
+knew it in time, it may have been saved, or the rival may wake and save without it. So a reader can neither show it nor
+pass it over. The same goes where holders are unsure, and for a twin whose verdicts came after a rival's claim.
 
-Once seven know the version, every claim that is still to come will build on it, and those seven hold all the claims
-that need not. So each holder that sees this *fences* the version: under those claims it takes only writes that are
-built on it. Behind eight fences no other can reach the three servers that a base needs, so its writer claims again.
+1. Once seven know the version, every claim that is still to come will build on it. So each holder that sees this
+   *fences* the version: under the claims so far, it acknowledges, backs and fences only what is built on it.
+2. A holder that sees seven fences *locks* the version, and seven locks let a read show it: see `locks.py`.
+3. A rival's write may win the race to four holders. Repair then tells the rest of it, and a holder that knows of a
+   rival is never the first to lock. Once all ten know it and none has locked, they move their fences to the rival.
 
 Readers may also have passed over a version that seven got late, only to meet one beneath it that they can neither show
 nor pass over. Every new claim would build on the upper one, so the holders fence that. With a fence each stops calling
-the version late, and calls itself unsure. Behind eight, too few deny it for any reader to pass it over again.
+the version late, and calls itself unsure.
 
-A fence only refuses writers, so it cannot lose a save. Repair too keeps out a rival's version, until four holders have
-it. A slot's next holder inherits the fence.
+A fence only refuses writers, so it cannot lose a save. A slot's next holder inherits its fence and locks.
 """
 
 from collections.abc import Sequence
@@ -22,15 +22,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.statements import NO_ID, Claim, Header
-from tenfold.protocol.file import accept, grants, reading, twins
-from tenfold.protocol.file.reading import READ_QUORUM, Answer, Verdict
+from tenfold.protocol.file import accept, grants, locks, reading, twins
+from tenfold.protocol.file.locks import Lock
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM, Answer, Verdict
 from tenfold.protocol.file.state import Fence, FileState
 from tenfold.protocol.membership.view import Standing
 
 
 def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | None:
-    """The version that these answers would show to stay if they had all fenced it.
+    """The version that these answers would let a holder show or lock if they had all fenced it.
 
     Once four have, the rest follow. Otherwise a rival's write could be left on just them, which may block the file.
     """
@@ -41,25 +43,34 @@ def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | N
     if choice.verdict is Verdict.FOUND:
         return header if READ_QUORUM <= sum(one.fenced == header.id for one in answers) < len(answers) else None
     for wanted in filter(None, (header, choose(answers, writing=True).header)):
-        then = choose([_having_fenced(one, wanted.id) for one in answers])
-        if then.verdict is Verdict.FOUND and then.header == wanted:
+        fenced = [_having_fenced(one, wanted) for one in answers]
+        if (then := choose(fenced)).header == wanted and (then.verdict is Verdict.FOUND or _is_lockable(then, fenced)):
             return wanted
     return None
 
 
-def _having_fenced(answer: Answer, version_id: bytes) -> Answer:
+def _having_fenced(answer: Answer, header: Header) -> Answer:
+    """A fence moves down only from a twin that has lost."""
+    above = (one for one in answer.known if one > header.version and one not in answer.votes.lost)
+    if any(one.id == answer.fenced for one in above):
+        return answer
+    version_id = header.id
     late, unsaved = ({*ids} - {version_id} for ids in (answer.late, answer.unsaved))
     unsure = {*answer.unsure, *({version_id} & {*answer.late})}
     return replace(answer, fenced=version_id, fenced_to=0, late=late, unsaved=unsaved, unsure=unsure)
 
 
-def put_up(state: FileState, header: Header, claim: Claim, standing: Standing) -> FileState:
+def put_up(
+    state: FileState, header: Header, claim: Claim, standing: Standing, answers: Sequence[Answer] = ()
+) -> FileState:
     """Or raise it to a later claim, whose writer may have heard too few fences to build on the version.
 
     The holder keeps the claim as if it had granted it, so that it can tell a writer which number to beat.
     """
     is_up = state.fence and state.fence.version == header.id and state.fence.sequence >= claim.sequence
     if is_up or header not in state.headers() or claim.sequence <= state.floor().sequence:
+        return state
+    if state.fence and not _may_move(state, state.fence, header, answers):
         return state
     sequence = max(claim.sequence, state.fence.sequence if state.fence else 0)
     if claim.sequence > state.claimed:
@@ -68,14 +79,71 @@ def put_up(state: FileState, header: Header, claim: Claim, standing: Standing) -
     return accept.with_findings(replace(state, fence=Fence(sequence, header.id), grant=grant), {})
 
 
-def inherited(state: FileState, source: FileState) -> FileState:
-    """After adopting the claims. A fence is not signed, so it goes no higher than they do."""
-    sequence = min(source.fence.sequence, state.claimed) if source.fence else 0
-    return replace(state, fence=Fence(sequence)) if sequence > (state.fence.sequence if state.fence else 0) else state
+def _may_move(state: FileState, fence: Fence, header: Header, answers: Sequence[Answer]) -> bool:
+    """A lock may rest on the fence, so it goes to a rival only once no holder can ever have one."""
+    known = _known(answers).union(state.headers())
+    is_in_line = fence.version != NO_ID and header.id in twins.line_from(fence.version, known)
+    has_lost = any(one.id == fence.version for one in state.twin_votes().lost)
+    if is_in_line or has_lost or header.sequence > fence.sequence + accept.PROMISED:
+        return True
+    if not reading.crosses_fence(header, fence.version, known):
+        return fence.version == NO_ID
+    witnesses = [one for one in answers if one.counts and header.version in one.known]
+    has_lock = any(lock.is_sure for one in witnesses for lock in locks.against(header, one, known))
+    return len(witnesses) == TOTAL_SHARES and not (has_lock or locks.may_be_locked_out(header, witnesses, known))
+
+
+def with_locks(state: FileState, answers: Sequence[Answer], least_sequence: int = 0) -> FileState:
+    """Lock what four have locked, and what seven have fenced unless this holder knows of a write that leaves it out."""
+    due, known = (
+        locks.held_by(READ_QUORUM, (one for one in answers if one.counts)),
+        _known(answers).union(state.headers()),
+    )
+    choice = reading.choose(answers, more=False, overdue=True, least_sequence=least_sequence)
+    header = choice.header if _is_lockable(choice, answers) else None
+    if header and not any(locks.leaves_out(other, header.id, known) for other in state.headers()):
+        due.append(Lock(header.id, max(one.claimed for one in answers if one.counts)))
+    for lock in due:
+        if lock.sequence >= state.claimed and lock not in state.locks:
+            state = _with_lock(state, lock)
+    return state
+
+
+def _is_lockable(choice: reading.Choice, answers: Sequence[Answer]) -> bool:
+    is_next = choice.verdict in (Verdict.UNDECIDED, Verdict.FOUND)
+    return bool(is_next and choice.header and reading.is_fenced_in(choice.header, answers))
+
+
+def _with_lock(state: FileState, lock: Lock) -> FileState:
+    """In place of a lower one for the same version."""
+    others = [one for one in state.locks if one.version != lock.version or one.sequence > lock.sequence]
+    if any(one.version == lock.version for one in others):
+        return state
+    kept = accept.needed_locks(state, (*others, lock))
+    return state if kept == state.locks else replace(state, locks=kept)
+
+
+def inherited(state: FileState, whole: Sequence[FileState], parts: Sequence[FileState] = ()) -> FileState:
+    """After adopting the versions and claims. Fences and locks are not signed, so they go no higher than those.
+
+    A lock that seven deny is not inherited. If it is the holder's own, a stand-in may have denied it too.
+    """
+    sources = [*whole, *parts]
+    sequence = min(max((source.fence.sequence for source in sources if source.fence), default=0), state.claimed)
+    if sequence > (state.fence.sequence if state.fence else 0):
+        state = replace(state, fence=Fence(sequence))
+    for lock in [*state.locks, *(lock for source in sources for lock in source.locks)]:
+        own = next((one for one in state.locks if one.version == lock.version), None)
+        sequence = min(lock.sequence, state.claimed)
+        if sum(all(one.version != lock.version for one in source.locks) for source in whole) >= WRITE_QUORUM:
+            state = _with_lock(state, replace(own, is_sure=False)) if own else state
+        elif not own or own.sequence < sequence:
+            state = _with_lock(state, Lock(lock.version, sequence, is_sure=False))
+    return state
 
 
 def keeps_out(state: FileState, header: Header) -> bool:
-    if not state.fence or header.sequence > state.fence.sequence + accept.PROMISED:
+    if not state.fence or header.sequence > state.fence.sequence + accept.PROMISED or header.id == state.fence.version:
         return False
     if state.fence.version != NO_ID and header.parent in twins.line_from(state.fence.version, state.headers()):
         return False
@@ -83,9 +151,13 @@ def keeps_out(state: FileState, header: Header) -> bool:
 
 
 def keeps_from_repair(state: FileState, header: Header, answers: Sequence[Answer]) -> bool:
-    """Three holders may take a rival's write behind seven fences, and their three shares must not spread it."""
+    """A copy of a rival's write would count as an acknowledgement, except beneath a later claim, which may need it."""
     if not (state.fence and keeps_out(state, header)) or any(answer.floor >= header.version for answer in answers):
         return False
-    known = {one for answer in answers for one in answer.known.values()}.union(state.headers())
-    holders = sum(header in answer.own_copies() for answer in answers)
-    return holders < READ_QUORUM and reading.leaves_out(header, state.fence.version, known)
+    known, witnesses = _known(answers).union(state.headers()), [one for one in answers if one.counts]
+    is_late = state.claimed > header.sequence and not locks.is_locked_out(header, witnesses, known)
+    return not is_late and reading.crosses_fence(header, state.fence.version, known)
+
+
+def _known(answers: Sequence[Answer]) -> set[Header]:
+    return {one for answer in answers for one in answer.known.values()}

@@ -16,14 +16,12 @@ before either, and a rival that has claimed a higher number may sleep for any ti
 decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
 
 - If four knew it in time, no rival has had seven denials or will get them. If seven also know it and no twin before it,
-  and four have a share, every stand-in will adopt it and no twin can win. But one of the four may lie. So where a
-  rival has claimed, seven must also have fenced it (`fences.py`). The other three may still take the rival's write. So
-  nobody chooses that write while the fences and the silent holders could make seven. To drop the version then takes
-  four holders that lie or have no fence. `model/fencing.py` shows that one round of fences can do no better.
+  and four have a share, every stand-in will adopt it and no twin can win. But any of the four may lie, or be new in
+  its slot and unsure. So where a rival has claimed, seven must have fenced it and then locked it (`fences.py`). Some
+  holders may still take the rival's write, and `locks.py` says when that is passed over.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
-- A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
-  write out. If that write is on four holders already, it proves the seven denials instead.
+- A rival's write that is on four holders proves that its claim had the seven denials.
 
 Of ten holders, either four knew it in time or seven did not, and repair tells the rest of one that four hold. Each
 holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, and
@@ -50,7 +48,8 @@ import msgspec
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Statement, Version
-from tenfold.protocol.file import accept, twins
+from tenfold.protocol.file import accept, locks, twins
+from tenfold.protocol.file.locks import Lock, leaves_out
 from tenfold.protocol.file.quorums import LIARS as LIARS
 from tenfold.protocol.file.quorums import READ_QUORUM as READ_QUORUM
 from tenfold.protocol.file.quorums import WRITE_QUORUM as WRITE_QUORUM
@@ -60,8 +59,6 @@ from tenfold.protocol.wire.messages import Report
 
 Source = tuple[bytes, int]
 """A server's key and a share number that it offers."""
-FENCE_QUORUM = TOTAL_SHARES - NEEDED_SHARES + 1
-"""A version that so many refuse is on too few servers for anyone to build on it."""
 
 
 class Answer(msgspec.Struct, gc=False):
@@ -94,6 +91,7 @@ class Answer(msgspec.Struct, gc=False):
     """The id of the one that it has fenced."""
     fenced_to: int = 0
     """The highest claim whose writes that fence keeps out. Release 0.7.0 does not say."""
+    locks: Collection[Lock] = ()
     stands_in: bool = False
     """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
@@ -127,6 +125,7 @@ class Answer(msgspec.Struct, gc=False):
             unsure=report.unsure,
             fenced=report.fenced,
             fenced_to=report.fenced_to,
+            locks=report.locks,
         )
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
@@ -155,6 +154,7 @@ class Answer(msgspec.Struct, gc=False):
                     report.unsure,
                     report.fenced,
                     report.fenced_to,
+                    report.locks,
                 )
         return None
 
@@ -267,13 +267,22 @@ def _choose(
     stands = partial(twins.stands, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed)
 
     skipped = cache(partial(_skipped, known, witnesses, floor))
+    latest = list(_latest(answers, None).values())
+    has_locks = any(one.locks for one in latest)
+
+    def may_be_locked(version: Version) -> bool:
+        return has_locks and locks.may_be_locked(known[version], latest)
 
     def late(version: Version) -> set[bytes]:
         """Nothing is left below a floor that was forced, so the version with its number has to do."""
-        if version.sequence == floor.sequence:
+        if version.sequence == floor.sequence or may_be_locked(version):
             return set()
         if writing:
-            return {one.server for one in _fenced_against(known[version], known, witnesses) if version.id in one.unheld}
+            return {
+                one.server
+                for one in witnesses
+                if version.id in one.unheld and _is_fenced_against(known[version], one, known.values())
+            }
         return {answer.server for answer in answers if answer.counts and version.id in (*answer.late, *answer.unheld)}
 
     def denying(version: Version) -> set[bytes]:
@@ -285,8 +294,10 @@ def _choose(
         return late(version) | twins.deniers(version, witnesses)
 
     def is_open(version: Version) -> bool | None:
+        if has_locks and version not in saved and locks.is_locked_out(known[version], latest, known.values()):
+            return False
         is_ruled_out = sum(version.id in witness.unsaved for witness in witnesses) >= READ_QUORUM
-        if (is_ruled_out and late(version)) or (not writing and version in skipped()):
+        if (is_ruled_out and late(version)) or (not writing and version in skipped() and not may_be_locked(version)):
             return False
         return stands(version)
 
@@ -301,10 +312,9 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        if least > floor and _may_be_fenced_out(header, known, witnesses):
+        if least > floor and has_locks and locks.may_be_locked_out(header, latest, known.values()):
             return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
         waited = overdue or least == returned or twins.has_won(header, witnesses)
-        waited |= not more and all(one.fenced == header.id for one in _latest(answers, least).values())
         if writing or _stays(answers, header, late(least), waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
@@ -317,34 +327,20 @@ def _has_shares(answers: Sequence[Answer], version: Version) -> bool:
     return distinct_shares(sources(answers, version)) >= NEEDED_SHARES
 
 
-def leaves_out(rival: Header, version_id: bytes | None, known: Collection[Header]) -> bool:
-    """Whether a version was written under a later claim than a known one, and does not descend from it."""
-    below = any(one.id == version_id and rival.sequence >= one.sequence + twins.SPAN for one in known)
-    return below and rival.parent not in twins.line_from(version_id or NO_ID, known)
+def crosses_fence(rival: Header, fenced: bytes, known: Collection[Header]) -> bool:
+    """An inherited fence may be for any version."""
+    return any(leaves_out(rival, one, known) for one in ([one.id for one in known] if fenced == NO_ID else [fenced]))
 
 
-def _fenced_against(rival: Header, known: Mapping[Version, Header], witnesses: Sequence[Answer]) -> list[Answer]:
-    return [
-        one
-        for one in witnesses
-        if one.fenced
-        and one.is_fenced(one.fenced, rival.sequence - accept.PROMISED)
-        and leaves_out(rival, one.fenced, known.values())
-        and not sources([one], rival.version)
-    ]
-
-
-def _may_be_fenced_out(rival: Header, known: Mapping[Version, Header], witnesses: Sequence[Answer]) -> bool:
-    """Whether only the silent holders could tell if a read has shown a version that this one leaves out."""
-    silent, fences = TOTAL_SHARES - len(witnesses), len(_fenced_against(rival, known, witnesses))
-    return silent > 0 and fences > 0 and silent + fences >= WRITE_QUORUM
+def _is_fenced_against(rival: Header, answer: Answer, known: Collection[Header]) -> bool:
+    fenced = answer.fenced
+    return bool(
+        fenced and answer.is_fenced(fenced, rival.sequence - accept.PROMISED) and crosses_fence(rival, fenced, known)
+    )
 
 
 def _skipped(known: Mapping[Version, Header], witnesses: Sequence[Answer], floor: Version) -> set[Version]:
-    """The versions between one that four hold and its parent. Its claim had seven denials of each, so none was saved.
-
-    Nor can a read have shown one behind fences, which would have kept that rival off all but three holders.
-    """
+    """The versions between one that four hold and its parent. Its claim had seven denials of each."""
     by_id, twinned = {header.id: header for header in known.values()}, twins.twinned(known.values(), floor)
     held = Counter(header for witness in witnesses for header in set(witness.own_copies()))
     gaps = [
@@ -372,39 +368,44 @@ def _least_acceptable(
     return floor
 
 
-def _latest(answers: Sequence[Answer], version: Version) -> dict[bytes, Answer]:
-    """Each witness's last word on a version."""
-    return {answer.server: answer for answer in answers if answer.counts and answer.floor < version}
+def _latest(answers: Sequence[Answer], version: Version | None) -> dict[bytes, Answer]:
+    """Each witness's last word, on a version if one is given."""
+    return {one.server: one for one in answers if one.counts and (version is None or one.floor < version)}
 
 
 def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], waited: bool) -> bool:
     """For a version that seven do not acknowledge.
 
-    Enough liars can take this back. So a reader goes by it only once it has `waited` for the writer or its rival to
-    finish a save, or for every holder in reach to put up its fence.
+    With neither locks nor findings, a reader goes by this only once it has `waited` for the writer to finish.
     """
-    version = header.version
-    counted = [answer for answer in answers if answer.counts and answer.floor < version]
-    latest = _latest(answers, version)
-    if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
+    latest = _latest(answers, header.version).values()
+    if sum(header.id in answer.staying for answer in latest) >= READ_QUORUM or locks.is_locked(header, latest):
         return True
+    return waited and all(one.claimed <= header.sequence for one in latest) and _is_backed(answers, header, late)
+
+
+def is_fenced_in(header: Header, answers: Sequence[Answer]) -> bool:
+    """Whether a holder may lock a version."""
+    latest = list(_latest(answers, header.version).values())
+    if sum(one.fenced == header.id for one in latest) < WRITE_QUORUM:
+        return False
+    late = {one.server for one in latest if header.id in (*one.late, *one.unheld)}
+    return _fences(header, latest) >= WRITE_QUORUM and _is_backed(answers, header, late)
+
+
+def _is_backed(answers: Sequence[Answer], header: Header, late: set[bytes]) -> bool:
+    """Whether every claim that is still to come will build on it."""
+    counted = [answer for answer in answers if answer.counts and answer.floor < header.version]
     # A doubt is no promise to go on knowing. It may yet be refuted, unless four have a share.
-    if not waited or len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
+    if len({server for server, _ in sources(counted, header.version)}) < READ_QUORUM:
         return False
-    fences = _fences(header, list(latest.values()))
-    if fences < WRITE_QUORUM and any(one.claimed > version.sequence for one in latest.values()):
-        return False
-    is_fenced = fences >= FENCE_QUORUM
-    trusts_verdicts = is_fenced or _wins_for_every_rival(header, list(latest.values()), late)
-    backers = [
+    known = {other for answer in answers for other in answer.known.values()}
+    backers = {
         key
-        for key, one in latest.items()
-        if twins.backs(one, header, by_verdict=trusts_verdicts or one.claimed <= version.sequence)
-    ]
-    if len(backers) < WRITE_QUORUM:
-        return False
-    knowing = [answer for answer in counted if answer.server in backers and answer.server not in late]
-    return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
+        for key, one in _latest(answers, header.version).items()
+        if twins.backs(one, header) and not _is_fenced_against(header, one, known)
+    }
+    return len(backers) >= WRITE_QUORUM and len(backers - late) >= READ_QUORUM
 
 
 def _fences(header: Header, answers: Sequence[Answer]) -> int:
@@ -417,20 +418,6 @@ def _fences(header: Header, answers: Sequence[Answer]) -> int:
         other for other in held if other.sequence >= header.sequence + twins.SPAN and other.parent not in line
     )
     return len(fenced) - max(rivals.values(), default=0)
-
-
-def _wins_for_every_rival(header: Header, answers: Sequence[Answer], late: set[bytes]) -> bool:
-    """Whether even a claim that came before the verdicts must have led to this twin.
-
-    It is the highest, too few are silent to have a higher one's shares, and four had it first and in time.
-    """
-    others = (other for answer in answers for other in answer.known.values())
-    if len(answers) < FENCE_QUORUM or any(
-        other.version > header.version and twins.are_twins(other, header) for other in others
-    ):
-        return False
-    timely = (answer for answer in answers if answer.server not in late and header.id not in answer.unsure)
-    return sum(twins.backs(answer, header, by_verdict=False) for answer in timely) >= READ_QUORUM
 
 
 def findings(answers: Sequence[Answer], least_sequence: int = 0) -> dict[bytes, bool]:

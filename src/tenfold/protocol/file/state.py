@@ -9,6 +9,7 @@ from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Version, parse_statement
 from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, Packed, first_chunks
 from tenfold.protocol.file.grants import Grant
+from tenfold.protocol.file.locks import Lock
 from tenfold.protocol.file.twins import Votes, votes_by_order
 
 SPARE_VERSIONS = 8
@@ -93,6 +94,7 @@ class _Stored(msgspec.Struct, array_like=True):
     fence: Fence | None = None
     days: list[int] = []
     """For each copy."""
+    locks: tuple[Lock, ...] = ()
 
 
 _header = attrgetter("header")
@@ -118,6 +120,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     """Which versions it knew in time, for as long as it holds a claim."""
     findings: Findings = ()
     fence: Fence | None = None
+    locks: tuple[Lock, ...] = ()
 
     @property
     def claimed(self) -> int:
@@ -226,7 +229,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
-        records = self.votes, self.grant, self.findings, self.fence, [copy.day for copy in self.copies]
+        records = self.votes, self.grant, self.findings, self.fence, [copy.day for copy in self.copies], self.locks
         return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, *records))
 
     @classmethod
@@ -265,4 +268,5 @@ def _restored(stored: _Stored, before: FileState) -> FileState:
         stored.grant,
         stored.findings,
         stored.fence,
+        stored.locks,
     )

@@ -19,7 +19,7 @@ LOST = _PACKED.pack(b"\xff" * DIGEST_BYTES, 0, 0, b"", 0)
 
 class Summary(NamedTuple):
     digest: bytes
-    """Equal on two servers that know of the same versions, claim and fence, whichever shares they hold."""
+    """Equal on two servers that know of the same versions, claim, fence and locks, whichever shares they hold."""
     floor: int
     """The number of the newest version that is known to be saved."""
     sequence: int
@@ -45,6 +45,8 @@ def summarize(state: FileState) -> bytes:
     floor, newest = state.floor(), state.newest()
     known = sorted({header.id for header in state.headers() if header.version >= floor})
     fenced = state.fence.sequence.to_bytes(8) if state.fence else b""
+    if state.locks:
+        fenced += b"".join(sorted(lock.version + lock.sequence.to_bytes(8) for lock in state.locks))
     digest = hashlib.sha256(b"".join([floor.id, state.claim.id if state.claim else bytes(32), *known, fenced])).digest()
     complete = [copy.header.version for copy in state.copies if not copy.missing]
     held = max(complete, default=NO_VERSION)

@@ -23,7 +23,7 @@ Nor has the stand-in for one that is away: it *abstains*, and the holder takes i
 8. Otherwise wait for more holders, or for those that are away.
 
 A rival may choose before the holders judge, from fewer answers, and write much later. So a reader counts a verdict that
-may have come after a claim only if no rival could have chosen otherwise, or behind fences: see `model/triplets.py`.
+may have come after a claim only behind fences and locks: see `model/triplets.py`.
 
 So one liar, or four lost disks, can have a confirmed twin displaced. No rule avoids that, since the very
 same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
@@ -264,12 +264,12 @@ def _is_winner_at(version: Version, witness: Witness) -> bool:
     )
 
 
-def backs(witness: Witness, header: Header, *, by_verdict: bool) -> bool:
+def backs(witness: Witness, header: Header) -> bool:
     """Whether a holder knows a version and denies each twin of it. Its verdict for the version may do instead."""
     version, against = header.version, witness.votes.against
     rivals = (other for other, known in witness.known.items() if are_twins(known, header))
     is_first = version in witness.known and version not in against and all(other in against for other in rivals)
-    return (by_verdict and _is_winner_at(version, witness)) or (is_first and version not in witness.votes.lost)
+    return _is_winner_at(version, witness) or (is_first and version not in witness.votes.lost)
 
 
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:

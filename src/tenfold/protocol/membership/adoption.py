@@ -58,8 +58,8 @@ def adopt(
     for claim in (source.claim for source in sources if source.claim):
         if (claiming := accept.with_claim(state, claim)) is not state and genuine(claim):
             state = claiming
+    state = fences.inherited(state, whole, parts)
     for source in sources:
-        state = fences.inherited(state, source)
         if (end := source.final_deletion()) and (proof := source.floor_proof()) and genuine(end) and genuine(proof):
             state = deletion.with_final(state, end, proof)
     return own if state is own else accept.with_votes(own, state)

@@ -7,6 +7,7 @@ import msgspec
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import MAX_SEQUENCE, Claim, Header, parse_statement
+from tenfold.protocol.file.locks import Lock
 from tenfold.protocol.file.state import Copy, Fence, FileState
 from tenfold.protocol.file.summary import SUMMARY_BYTES
 from tenfold.protocol.file.twins import Votes
@@ -95,14 +96,15 @@ class _Listed(Record, frozen=True):
     notice: bytes
     votes: Votes | None = None
     fenced: Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)] = 0
+    locks: tuple[Lock, ...] = ()
 
 
 def pack_state(state: FileState) -> bytes:
-    """A file's signed statements, share numbers, votes and fence, however a store keeps them."""
+    """A file's signed statements, share numbers, votes, fence and locks, however a store keeps them."""
     copies = [(copy.header.raw, copy.share) for copy in state.copies]
     claim, notice = (statement.raw if statement else b"" for statement in (state.claim, state.notice))
     doubts, fenced = [doubt.raw for doubt in state.doubts], state.fence.sequence if state.fence else 0
-    return msgspec.msgpack.encode(_Listed(copies, doubts, claim, notice, state.votes, fenced))
+    return msgspec.msgpack.encode(_Listed(copies, doubts, claim, notice, state.votes, fenced, state.locks))
 
 
 def unpack_state(packed: bytes) -> FileState:
@@ -119,6 +121,7 @@ def unpack_state(packed: bytes) -> FileState:
         None if isinstance(notice, Claim) else notice,
         votes=listed.votes,
         fence=Fence(listed.fenced) if listed.fenced else None,
+        locks=listed.locks,
     )
 
 
