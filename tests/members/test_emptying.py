@@ -1,6 +1,8 @@
 """Emptying a trash deletes nothing that was saved after its removal, however the two meet."""
 
 import itertools
+import math
+import random
 from contextlib import suppress
 
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tenfold.errors import NotFoundError, RefusedError
 from tests.members.household import Household
+from tests.members.test_trash_histories import History, WholeWalk
 
 FIRST = "mkdir d", "put d/f first", "put old text", "rm old"
 REMOVALS = [("rm d/f",), ("rm-r d",), ("rm d/f", "rm d")]
@@ -69,3 +72,25 @@ async def test_what_comes_back_is_named_and_can_then_be_deleted():
     assert "restored instead: 'd/f'" in str(await home.run("empty ."))
     await home.do("rm d/f", "empty .")
     assert await home.shown(cap) is None
+
+
+@pytest.mark.usefixtures("no_notices")
+@pytest.mark.parametrize("seed", range(30))
+async def test_a_late_save_comes_back_after_any_links_moves_and_killed_commands(seed):
+    rng = random.Random(seed)
+    home = await Household.make("mkdir a/b", "mkdir c", "put a/f 1", "put a/b/g 2", "put c/h 3", *FIRST, seed=seed)
+    for number in range(rng.randint(2, 7)):
+        entries = await home.entries()
+        path = rng.choice(list(entries))
+        new = f"{rng.choice(['.', *(at for at, entry in entries.items() if entry.cap.directory)])}/n{number}"
+        of_files = [] if entries[path].cap.directory else [f"ln {path} {new}"] * 2 + [f"save {path} {number}"]
+        command = rng.choice([f"rm-r {path}", f"rm-r {path}", f"unshare {path}", f"mv {path} {new}", *of_files])
+        await home.run(command, steps=rng.choice([math.inf, math.inf, rng.randrange(20)]))
+        await home.do("put stays text")
+    removed = [item.entry.cap for item in await WholeWalk(grid := home.session()).of(home.top) if item.removed_us]
+    await grid.chores.close()
+    assert await saved_late(home, rng.choice([cap for cap in removed if not cap.directory]))
+    if seed % 2:
+        home.world.quotas["ann"] = home.world.used_bytes("ann")
+    assert isinstance(await home.run("empty ."), SavedInTrashError | None)
+    assert "late" in (await History(home).look())[0].values() and await home.trash() == []
