@@ -11,6 +11,7 @@ from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tenfold.errors import NotFoundError, RefusedError
 from tests.members.household import Household
 from tests.members.test_trash_histories import History, WholeWalk
+from tests.versions.helpers import on_device, tree
 
 FIRST = "mkdir d", "put d/f first", "put old text", "rm old"
 REMOVALS = [("rm d/f",), ("rm-r d",), ("rm d/f", "rm d")]
@@ -18,7 +19,7 @@ REMOVALS = [("rm d/f",), ("rm-r d",), ("rm d/f", "rm d")]
 
 async def saved_late(home, cap):
     with suppress(RefusedError, NotFoundError):
-        await home.session(member="sam").file(cap).replace(b"late")
+        await home.session(member="sam").file(cap).replace(b"saved late")
         return True
     return False
 
@@ -40,7 +41,7 @@ async def test_a_save_after_a_killed_removal_outlives_the_emptying(removal):
         is_saved = await saved_late(home, cap)
         error = await home.run("empty .")
         assert isinstance(error, SavedInTrashError | None)
-        assert (await home.files(), await home.trash()) == ({"d/f": "late"} if is_saved else {}, [])
+        assert (await home.files(), await home.trash()) == ({"d/f": "saved late"} if is_saved else {}, [])
         restored += bool(error)
         if remover.steps >= 0:
             break
@@ -59,7 +60,7 @@ async def test_a_save_at_any_step_of_the_emptying_is_refused_or_comes_back(remov
                 sleeper.dies_after(0)
         error = await home.run("empty .") if is_killed else sleeper.error
         assert isinstance(error, SavedInTrashError if is_saved else type(None))
-        assert (await home.files(), await home.trash()) == ({"d/f": "late"} if is_saved else {}, [])
+        assert (await home.files(), await home.trash()) == ({"d/f": "saved late"} if is_saved else {}, [])
         if not is_saved:
             break
     assert steps > 10
@@ -87,10 +88,24 @@ async def test_a_late_save_comes_back_after_any_links_moves_and_killed_commands(
         command = rng.choice([f"rm-r {path}", f"rm-r {path}", f"unshare {path}", f"mv {path} {new}", *of_files])
         await home.run(command, steps=rng.choice([math.inf, math.inf, rng.randrange(20)]))
         await home.do("put stays text")
-    removed = [item.entry.cap for item in await WholeWalk(grid := home.session()).of(home.top) if item.removed_us]
+    grid = home.session()
+    removed = [item.entry.cap for item in await WholeWalk(grid).of(home.top) if item.removed_us]
     await grid.chores.close()
     assert await saved_late(home, rng.choice([cap for cap in removed if not cap.directory]))
     if seed % 2:
         home.world.quotas["ann"] = home.world.used_bytes("ann")
     assert isinstance(await home.run("empty ."), SavedInTrashError | None)
-    assert "late" in (await History(home).look())[0].values() and await home.trash() == []
+    assert "saved late" in (await History(home).look())[0].values() and await home.trash() == []
+
+
+@pytest.mark.usefixtures("no_notices")
+@pytest.mark.parametrize("removed", ["d", "d/f"])
+@on_device()
+async def test_a_late_save_that_keeps_the_size_and_the_time_comes_back(world, grid, removed):
+    file = await ((root := await tree(grid, "d/f")) / "d/f").open()
+    await file.replace(b"first", mtime_ns=10**18)
+    await (root / removed).remove(recursive=True)
+    await file.replace(b"later", mtime_ns=10**18)
+    with pytest.raises(SavedInTrashError):
+        await root.empty_trash()
+    assert await (await (root / "d/f").open()).read() == b"later"

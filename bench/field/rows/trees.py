@@ -170,7 +170,7 @@ def find(tree):
     cell, said = tree.command(tree.new_device(), "ls", "-r", tree.cap)
     assert sorted(said.splitlines()) == names
     cells, home = {"ls -r": cell}, tree.new_device()
-    for turn in ("first", "again") if tree.has([], "find") else ():
+    for turn in ("first", "again") if tree.has([], "\n    find ") else ():
         cells[turn], said = tree.command(home, "find", tree.cap, "--name", "*7.txt")
         assert sorted(said.splitlines()) == [name for name in names if name.endswith("7.txt")]
     return cells
