@@ -30,8 +30,7 @@ async def _mount(grid: "Grid", arguments: argparse.Namespace) -> None:
     def announce() -> None:
         print(f"Mounted on {arguments.mountpoint}. Ctrl-C unmounts.", flush=True)
 
-    cap = await grid.path(arguments.place).own_cap()
-    await serve(grid, cap, arguments.mountpoint, run_in_foreground(), announce)
+    await serve(grid, grid.path(arguments.place), arguments.mountpoint, run_in_foreground(), announce)
 
 
 def add_webdav(parser: argparse.ArgumentParser) -> None:

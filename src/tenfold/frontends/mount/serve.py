@@ -10,16 +10,19 @@ from pathlib import Path
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.errors import NotDirectoryError
+from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.format.caps import Cap
 from tenfold.frontends.mount import fusermount
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.operations import Operations
 
 
-async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_ready: Callable[[], None]) -> None:
+async def serve(
+    grid: Grid, place: GridPath, mountpoint: Path, stop: asyncio.Event, on_ready: Callable[[], None]
+) -> None:
     """Returns after `stop` is set or someone unmounts, once all that programs have written is saved."""
+    cap = await place.own_cap()
     mountpoint = _checked(mountpoint)
     if not cap.directory:
         raise NotDirectoryError("only a directory can be mounted; 'tenfold ln' gives a file a name in one")
@@ -27,7 +30,7 @@ async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_
     await grid.file(cap).stat()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # Each unsaved file takes one.
-    nodes = Nodes(grid, cap)
+    nodes = Nodes(grid, cap, place)
     with fusermount.mounted(mountpoint, read_only=not nodes.root.writable) as descriptor:
         channel = Channel(descriptor)
         operations = Operations(nodes, channel)

@@ -7,12 +7,13 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
+from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.unshare import ancestry
 from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldError, UnavailableError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync.choices import Choices, PausedError, changing_choices, read_choices
 from tenfold.frontends.sync.disk.folder import Folder
@@ -31,6 +32,11 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 """How often a folder that has gone is looked for."""
+RIGHTS_S = 30.0
+
+
+class _MayWrite(Exception):
+    """The folder starts again with its write cap."""
 
 
 Choose = Callable[[Choices], None] | None
@@ -86,12 +92,16 @@ async def sync(
                 await _bind(folder, grid, trail[-1])
                 on_ready()
                 has_run, is_damaged = True, False
-                await Engine(grid, place, trail, folder, on_progress).forever()
+                await until_one_ends(
+                    Engine(grid, place, trail, folder, on_progress).forever(), _watch_rights(place, trail[0])
+                )
         except PausedError:  # Steps may be cut off at any moment, so a pause just ends the engine.
             continue
         except DeletedError:
             if not trail or trail[-1] == (trail := await _locate(place))[-1]:
                 raise
+        except _MayWrite:
+            trail = None
         except ElsewhereError as error:
             log.warning("%s", error)
             trail = None
@@ -107,6 +117,16 @@ async def sync(
         await asyncio.sleep(LOOK_S)
         while not (top / OWN_FOLDER).is_dir():
             await asyncio.sleep(LOOK_S)
+
+
+async def _watch_rights(place: GridPath, root: Cap) -> None:
+    """A reader who becomes a writer keeps the same directory, so only the grant tells."""
+    while True:
+        await asyncio.sleep(RIGHTS_S)
+        with suppress(TenfoldError):
+            is_reader = isinstance(place.root, str) and not isinstance(root, WriteCap)
+            if is_reader and isinstance(await place.grid.aliases.get(str(place.root)), WriteCap):
+                raise _MayWrite
 
 
 def _note(top: Path, choose: Choose) -> None:

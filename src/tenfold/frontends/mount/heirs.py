@@ -1,0 +1,58 @@
+"""Going on when what is mounted moves to fresh keys, as when a colleague is removed from its share."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.unshare import ancestry
+from tenfold.errors import DeletedError, NotFoundError
+from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
+from tenfold.frontends.mount.node import Node
+
+T = TypeVar("T")
+
+
+class Heirs:
+    """`place` is what was mounted."""
+
+    def __init__(self, grid: Grid, place: GridPath) -> None:
+        self._grid, self._place = grid, place
+
+    async def following(self, folder: Node, step: Callable[[], Awaitable[T]]) -> T:
+        """Repeats a step in a directory that has moved. One that says "deleted" has changed nothing."""
+        while True:
+            cap = folder.cap
+            try:
+                return await step()
+            except DeletedError:
+                if folder.cap == cap and not await self.follow(folder):
+                    raise
+
+    async def follow(self, folder: Node) -> bool:
+        """Gives a directory's node its fresh key, if it has one."""
+        old = folder.entry
+        with suppress(NotFoundError, PathError):
+            if folder.parent:
+                if (entry := await self._named(folder)) and folder.entry is old:
+                    folder.take_fresh_key(entry)
+            elif (cap := (await self._place.entry()).cap) and cap.directory and cap != old.cap:
+                section = (await self._grid.file(cap).own_header()).section(Tag.ANCESTORS)
+                if folder.entry is old and ancestry.descends(section, cap, folder.cap.index):
+                    folder.move_to(Entry.for_cap("", cap))
+        return folder.cap != old.cap
+
+    async def of_file(self, node: Node) -> Cap | None:
+        with suppress(NotFoundError):
+            if (entry := await self._named(node)) and node.entry.mark in entry.was:
+                return entry.cap
+        return None
+
+    async def _named(self, node: Node) -> Entry | None:
+        if not (parent := node.parent):
+            return None
+        return await self.following(parent, lambda: self._grid.directory(parent.cap).get(node.entry.name))
