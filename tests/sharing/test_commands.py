@@ -4,6 +4,7 @@ import json
 import os
 
 from tests.live_grid import tenfold
+from tests.operations.test_cooperative import Member, coop, publish
 from tests.sharing.conftest import share
 
 
@@ -54,3 +55,27 @@ def test_a_full_quota_does_not_block_a_removal(member):
     bob("get", kept, code=3)
     assert ann("get", "team:film").stdout == film
     olga("put", "-", "home:more", stdin=bytes(film[:400_000]), code=4)
+
+
+def test_taking_caps_back_from_a_thief_ends_given_codes_and_names_accepted_ones(make_grid):
+    grid, names = make_grid(), ("olga", "ann", "bob")
+    olga, ann, bob = members = [Member(grid, name) for name in names]
+    for one, name in zip(members, names, strict=True):
+        one.name = name
+        one("mkdir", f"home:{name}s")
+        one("put", "-", f"home:{name}s/ledger", stdin=name.encode())
+    code = share(olga, "home:olgas", ann)
+    share(bob, "home:bobs", olga)
+    new_key = coop(grid, "rekey", "olga").text
+    publish(grid)
+    said = olga("rekey", new_key, "--unshare", code=4).stderr.decode()
+    assert "'home:olgas' was shared with 'ann' (read)" in said
+    assert "'what bob shares': ask them to run 'tenfold share forget'" in said
+    assert b"withdrawn" in ann("share", "accept", code, code=4).stderr
+
+    bob("share", "forget", "olga")
+    share(bob, "home:bobs", olga)
+    assert olga("get", "bobs:ledger").text == "bob"
+    olga("rekey", new_key, "--unshare")
+    assert share(olga, "home:olgas", ann) != code
+    assert ann("get", "olgas:ledger").text == "olga"

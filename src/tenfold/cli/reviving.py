@@ -43,6 +43,7 @@ async def _revive(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.cap is None:
         revived = await grid.aliases.revive()
         revived |= await _lists(grid)
+        revived |= await grid.shares.revive()
     else:
         path = grid.path(arguments.cap)
         entry = await _reach(grid, path)

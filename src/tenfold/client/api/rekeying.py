@@ -12,6 +12,8 @@ key that also depends on the member's new device key. The keeper knows that one,
    directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
 5. A thief can make an unsharing fail. So step 1 marks each such alias as being unshared, and only a finished unsharing
    removes the mark. Until then, a restore builds a new tree under fresh keys: see `history/roots.py`.
+
+`sharing/after_theft.py` says what becomes of the shares of named people.
 """
 
 import logging
@@ -35,6 +37,8 @@ from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
 from tenfold.client.history.names import Names
 from tenfold.client.history.roots import aside_name
+from tenfold.client.sharing.after_theft import accepted_grants, end_grants
+from tenfold.client.sharing.receiving import Receiving
 from tenfold.config.device import load_device
 from tenfold.config.keys import KEYS_FILE, Keys
 from tenfold.config.private import remove_durably
@@ -139,6 +143,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
     if device.keys.lists_seed != device.keys.device_seed:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
+            await end_grants(grid, grid.secret, moved.lists_secret)
             await _move_list(grid, moved)
             await _revoke_links(grid)
         write_record(home / KEYS_FILE, moved)
@@ -146,6 +151,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
         entries, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
         if not progress.known:
             progress.add([cap for entry in entries for cap in (entry.cap, entry.next_cap)])
+            progress.add(await accepted_grants(grid))
             write_record(notes, progress)
         for entry in entries:
             if entry.cap not in tops:
@@ -189,6 +195,9 @@ async def _still_open(grid: Grid, progress: _Progress, failures: dict[str, str])
                     kept[key] = failures.get(key, why)
             elif cap.index not in fresh and await _why_left(grid, place, cap):
                 newer.append(key)
+    for offer in await Receiving(grid.aliases, grid.secret).receive():
+        if offer.cap.index in known:
+            kept[f"what {offer.owner} shares"] = "ask them to run 'tenfold share forget' for you, and to share it again"
     if newer and not kept:  # Removing an alias or a link does not close what it led to.
         for index in known:
             if await _why_left(grid, "", VerifyCap(index)):

@@ -1,5 +1,6 @@
 """A member's list of people, their list of the grants that they have accepted, and a grant. Each is a file of JSON."""
 
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
@@ -20,11 +21,14 @@ from tenfold.errors import (
     DeletedError,
     NotFoundError,
     RefusedError,
+    TenfoldError,
     UnavailableError,
     UnvouchedError,
 )
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap, parse_cap
 from tenfold.format.crypto import tagged_hash
+
+log = logging.getLogger(__name__)
 
 FORMAT = 1
 MOST_BYTES = 1 << 22
@@ -103,6 +107,10 @@ class Accepted(_Versioned):
     grants: dict[str, list[_Id]] = {}
     """By read cap, the shares that have had an alias. One that the member has removed does not come back."""
 
+    def __post_init__(self) -> None:
+        if not all(isinstance(_parsed(cap), ReadCap) for cap in self.grants):
+            raise ValueError
+
 
 R = TypeVar("R", People, Grant, Accepted)
 
@@ -127,6 +135,19 @@ class Record(Generic[R]):
             raise BygoneError("a list of shares", "'tenfold revive' with no argument") from None
         except NotFoundError:
             return self._kind()
+
+    async def every_version(self) -> list[R]:
+        """Those that can be read of the held ones and the current one, oldest first."""
+        found: list[R] = []
+        try:
+            for version in await self.file.past._replace(with_held=True).known():
+                with suppress(TenfoldError), version.fetching():
+                    found.append(await self._parse(version.snapshot))
+        except NotFoundError:
+            pass
+        except TenfoldError as error:
+            log.warning("a list of your shares could not be read: %s", error)
+        return found
 
     async def change(self, function: Callable[[R], object]) -> R:
         """Returns what it has become. `function` changes it in place, and runs again if another device saves first."""

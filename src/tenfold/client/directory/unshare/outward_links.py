@@ -67,6 +67,13 @@ async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], cho
         await copying.copy(link.entry, Directory(session, link.holder), replacing=True)
 
 
+async def split_off(session: Session, names: Iterable[tuple[Directory, Entry]], fresh: Iterable[WriteCap]) -> None:
+    """Gives copies to these hard links, whose files have further names outside the tree."""
+    copying = _Copying(session, fresh)
+    for holder, entry in names:
+        await copying.copy(entry, holder, replacing=True)
+
+
 async def _make_read_only(session: Session, link: Item) -> None:
     async def weaken(rows: Rows) -> None:
         now = await rows.found(link.entry.name, link.entry)
@@ -111,8 +118,8 @@ class _Copying:
         """The copy gets the source's name in `holder` once it is whole, and is freed if this is cut off."""
 
         async def name_it(rows: Rows, entry: Entry) -> None:
-            if replacing:
-                await rows.found(source.name, source)
+            if replacing and (old := await rows.found(source.name, source)).counted:
+                await rows.discard(old)
             await rows.set(source.name, entry)
 
         async def receive(rows: Rows) -> None:

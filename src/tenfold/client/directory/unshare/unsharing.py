@@ -19,10 +19,11 @@ Each directory is visited once. Its copy is sealed until the end, so no file can
 
 import asyncio
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
+from itertools import chain
 from typing import NamedTuple, Protocol, get_args
 
 from tenfold.client.api.conflicts import Conflicts
@@ -84,6 +85,10 @@ _ATTEMPTS = 8
 class Name(NamedTuple):
     holder: Directory
     entry: Entry
+
+
+class _NameChangedError(ConflictError):
+    pass
 
 
 class Heirs(Protocol):
@@ -173,6 +178,9 @@ class Unsharing:
         """The links in each directory that has its fresh key, and in its trash."""
         self._fresh: set[bytes] = set()
         """The indexes of the fresh keys. No seal stops a link that is made from an alias or a bare cap."""
+        self._listed: dict[Cap, WriteCap] = {}
+        """Each fresh directory, by its own cap and by its trash's."""
+        self._looks = Counter[WriteCap]()
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
         self._refused: removed_links.Refusals = {}
@@ -215,7 +223,7 @@ class Unsharing:
                 raise PathError(
                     f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
                     " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
-                    " them all"
+                    f" them all{', or add --links copy to part it from them' * bool(self._heirs)}"
                 )
             if self._met:
                 moved = self._links.moved
@@ -250,7 +258,11 @@ class Unsharing:
         left = await self._move_each(await self._move(top, inside=False))
         with suppress(TenfoldError):  # The other name may be only what an older release's dead move has left.
             await self._session.trash.settle_names(*(names[0].entry for names in left))
-        return [names[0].entry for names in await self._move_each([name for names in left for name in names])]
+        left = await self._move_each([name for names in left for name in names])
+        if self._heirs and self._copies_links:  # Or whoever is to be removed could keep a file by linking to it.
+            await outward_links.split_off(self._session, chain(*left), self._links.moved.values())
+            return []
+        return [names[0].entry for names in left]
 
     async def _move_each(self, found: list[Name]) -> list[list[Name]]:
         """With all that is under them. Returns the names of each file that it had to leave."""
@@ -260,9 +272,33 @@ class Unsharing:
                 waiting[name.entry.cap].append(name)
             caps = dict.fromkeys(name.entry.cap for name in found)
             ready = [waiting.pop(cap) for cap in caps if await self._are_all(waiting[cap])]
-            below = await each(ready, partial(self._move, inside=True), _AT_ONCE)
+            changed: dict[WriteCap, Exception] = {}
+            below = await each(ready, partial(self._move_inside, changed), _AT_ONCE)
             found = [name for names in below for name in names]
+            found += await self._still_old_in(changed, {*waiting, *(name.entry.cap for name in found)})
         return list(waiting.values())
+
+    async def _move_inside(self, changed: dict[WriteCap, Exception], names: list[Name]) -> list[Name]:
+        """Named people go on working in the tree. If they change one of these names, its directory is noted."""
+        try:
+            return await self._move(names, inside=True)
+        except _NameChangedError as error:
+            if not self._heirs:
+                raise
+            changed |= {self._listed[holder.cap]: error for holder, _ in names}
+            return []
+
+    async def _still_old_in(self, changed: dict[WriteCap, Exception], known: set[Cap | None]) -> list[Name]:
+        """The seal has kept what had those names in the same directories, or in their trashes."""
+        found: list[Name] = []
+        for cap, error in changed.items():
+            self._looks[cap] += 1
+            if self._looks[cap] > _ATTEMPTS:
+                raise error
+            with suppress(DeletedError):
+                found += await self._names_in(cap)
+        old = (name for name in found if not all(cap.index in self._fresh for cap in name.entry.caps))
+        return [name for name in old if name.entry.cap not in known]
 
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
@@ -309,7 +345,7 @@ class Unsharing:
                 if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
                     raise ConflictError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
-                raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
+                raise _NameChangedError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
             former = [*former, *_caps(names)]
         except RefusedError as refusal:
             if not (refusal.reason or isinstance(refusal, removed_links.RemovedLinkError)):
@@ -358,6 +394,7 @@ class Unsharing:
     async def _names_in(self, cap: WriteCap) -> list[Name]:
         """The counted ones. It looks where a removed name goes in that order, so it meets each at least once."""
         below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
+        self._listed |= {cap: cap, trash.cap: cap}
         await below.table.without_moves()  # No name may arrive once the directory has been listed.
         names = [Name(below, child) for child in await below.entries()]
         hidden = (await Table(self._session, cap).listing()).hidden
