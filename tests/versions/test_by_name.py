@@ -219,6 +219,7 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
     for number in range(9):
         await (shared / f"old{number}").remove()
     before = await texts(shared)
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})  # An unsharing may use two quotas.
     await shared.unshare()
     assert await texts(shared) == before and len(await shared.trash()) < 9
 

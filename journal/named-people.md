@@ -1,0 +1,38 @@
+# Sharing with named people, by one grant file for each
+
+**The problem.** A treasurer shared a ledger with five colleagues, and one left. The only way to shut that one out was `unshare`. In a trial of 0.7.0 it erased the ledger's history, told those who stayed that "the file has been deleted",
+and sent 400 MB for 95 MB. Nobody could list who had access.
+
+**The design.** Each person has a small file that only the owner can write, and whose read cap is their code. It lists their caps. A removal is an `unshare` whose fresh keys go into the other grants first.
+`client/sharing/rules.py` has the five rules.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Servers check an owner-signed list of writers | It changes the central rule of validation. A signed deletion outranks any number, so a removed writer could still end the file. Reading is not revoked. Not built |
+| Servers copy the ciphertext under a new header | No upload. But a file then needs several keys, and the removed person's still open every unchanged chunk. Not built; the first choice if uploads hurt |
+| Invite by member's name, with no code | It needs a directory of keys. The keeper can re-enrol a member, and so could read shares unless people compare fingerprints, which is a code again |
+| A grant that is a directory | A directory's read cap yields only read caps, so it cannot carry a right to write |
+| **A grant that is a file** | Chosen. Servers learn nothing new |
+
+## What was decided on the way
+
+- **Publish the fresh key before closing, not after.** The first sketch ran `unshare` and then rewrote the grants. Everyone would have been locked out for the whole copy, and after a kill until the owner came back.
+  So a grant has `cap` and `next`, as a directory's row has. The price: a key from a killed attempt may be known to someone who is removed later, so a resumed file moves twice.
+- **An alias reads its grant at every use.** Reading it only when the cap has died costs nothing in the usual case, but misses a reader who becomes a writer. The cost is one small read for each command.
+- **History stays under the old keys.** Copying it would multiply the upload. The old file is closed and deleted with its history, and the copy names the old secret in section 177.
+  Directories' own history already led there for `--at`. The section is needed for three other things: `--forget` and `rm --final` must reach that history, `history` must survive a later rename, and the check for former keys must look there.
+  Without that last, a writer who is added after a removal could open a file that had been moved out before it. The price: a removed writer who kept the old keys can erase that past, except held midnights.
+- **A full quota.** A file must be copied before it is closed. Closing first and copying from history needs no server change, but history gives way, so a kill could lose the file.
+  Instead a save that its owner signs as taking caps back may use a second quota, as it could already pass the ceiling. A changed client can so keep two quotas of files. A limit of one and a half would still block a file of over half the quota.
+- **Colleagues keep working.** `unshare` gives up when a name changes under it, and a repeat copies everything again, so among busy colleagues it would never end. A removal lists that one directory again instead. The seal guarantees that the file is still there or in its trash.
+- **A removal reaches down.** The person also loses shares that lie inside the tree. Otherwise a writer could first move the files into such a share.
+- **A hard link** let the person keep a file: `unshare` leaves a file that has a name elsewhere. The removal then fails and says so, and `--links copy` parts the names. That is not the default, since the other name may be the owner's.
+- **A person stays on the list** after their last share, so that a later one needs no code. `share forget` ends the code.
+- **After a theft** the thief can write the grants, so `rekey --unshare` deletes them all. A new code's share takes over the old alias only if the same member owns it.
+
+## How it was checked
+
+`tests/sharing/test_model.py` runs random additions, changes, removals, kills and racing appends through the real client on simulated servers, against a table of rights. Each colleague keeps every key that it can reach, also during removals.
+It found one fault: a person who lost an inner share with the outer one stayed listed as unfinished. The test on real servers found that history listed each copy as a version by "unknown".
