@@ -120,3 +120,10 @@ Without a notice, one liar can make a twin displace one that seven acknowledged.
 `model/fast_path.py` shows answers that fit a save of either, and up to release 0.4.0 a save returned without its notice. So the next writer first copies each loser that may have been saved to a file of
 its own, a *conflict*, and lists it in the header. If its shares may be on holders that are away, the save fails as unavailable. `get` and `stat` then say so, and [`tenfold conflicts`](../docs/cli.md#files) prints its cap. It counts against that writer's quota
 until it is cleared, or its file is deleted, and outlasts `unshare` and saves by renaming. A save is refused if the quota has no room for the copy, though a directory's gets the overdraft. A directory's conflict can be listed, and keeps the new files that only it names until it is cleared.
+
+## A winner that only four holders had
+
+A recorded run lost a confirmed version from history. Two copies had raced with three holders down, four to three, and the writer of the higher twin gave way to the lower. Seven answers cannot judge that race,
+so the three holders of the higher twin refused the lower as stale, repair gave it up, and they confirmed its successor without it. It then had four shares until the others returned, and three lost disks ended it.
+
+Refusing the successor would have blocked the file until all ten were back. Instead a holder now takes a lower twin once it holds a later claim, which bars it from acknowledging either, and repair fetches the twin that a waiting write names as its parent.

@@ -3,9 +3,10 @@
 import asyncio
 import copy
 
+import pytest
+
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
-from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents
 
@@ -21,9 +22,9 @@ async def on_a_copy(world, device, file):
     return other, twin
 
 
-@known("holders that have the losing twin, with the higher id, confirm the winner's successor without the winner")
-@simulated(converges=False)
-async def test_a_confirmed_twin_outlasts_three_disks_in_history(world):
+@pytest.mark.parametrize("wiped", [slice(0, 3), slice(2, 5)], ids=str)
+@simulated(seeds=range(3), converges=False)
+async def test_a_confirmed_twin_outlasts_three_disks_in_history(world, wiped):
     device = world.device()
     file = await device.run(device.grid.create(b"old"))
     await asyncio.sleep(5)
@@ -46,7 +47,7 @@ async def test_a_confirmed_twin_outlasts_three_disks_in_history(world):
         late.release()
     await saves
 
-    for server in holders[:3]:
+    for server in holders[wiped]:
         server.wipe()
     world.calm()
     await asyncio.sleep(60)

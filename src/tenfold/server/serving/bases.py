@@ -104,6 +104,9 @@ class Bases:
             if not waiting and self._replacing.get(index) is waiting:
                 del self._replacing[index]
 
+    def awaited_parents(self, index: bytes) -> set[bytes]:
+        return {header.parent for header in self._replacing.get(index, ())}
+
     def give_up(self, index: bytes) -> None:
         """Repair can get no more of this file."""
         if self._replacing.pop(index, None):
