@@ -63,6 +63,12 @@ class Patience:
         if self._extra_s and self._failures and not self._has_recovered:
             self._has_recovered, self._deadline = True, max(self._deadline, self._host.now())
 
+    def allow_for_backlog(self, extra_s: float) -> None:
+        """Both allowances of `note_recovery` at once. Overloaded holders may refuse the claim that would show one."""
+        if not self._has_recovered:
+            self._has_recovered = True
+            self.allow(2 * extra_s)
+
     def spent(self) -> bool:
         """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
         self._failures += 1
