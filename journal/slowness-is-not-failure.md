@@ -44,8 +44,10 @@ used up a save's patience, and the overload that followed had calls refused afte
 | Calls wait as long as the saves ahead of them may, for a while after holders were lost | 7, and 3 after other changes to repair |
 | The allowance begins anew when seven holders are back, and covers saves that begin just after the outage | 0 |
 
-That is so for seven seeds of eight. In the eighth one file is refused at every try for 20 s, and its five saves fail. The price
-is that these saves wait up to 40 s, and that a program is told of overload later while two of a file's holders are missing.
+That still failed in 3 of 24 seeds, always by one file. The allowance began anew only when a claim was granted, and the
+saves that had waited longest paused longest, so one got just three claims in 22 s, all refused for overload. A save that meets
+overload after an outage now has both allowances at once, and none of the 24 seeds fails. The longest wait is 50 s, as before.
+The price is that a program is told of overload that late while two of a file's holders are missing.
 
 ## Each change by itself
 
