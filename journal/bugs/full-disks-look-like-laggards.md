@@ -25,3 +25,7 @@ An earlier pair of runs gave 17 s for 0.5.0 and 19 s for the cure, before [the s
 **Tests.** Two in `tests/simulation/test_full_disks.py`, which were expected failures.
 `test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks` was one too, and now passes, most likely because refused saves no longer use up room with their retries. That is the "failure" for which the cure was first dropped.
 Its bug remains with more edits, so the next test is expected to fail.
+
+**That test passed only by its schedule,** and failed in 5 of 30 seeds. Other files' edits had taken the ballast down to its limit, and the directory's fitted only if their rows had just been written.
+We had held that servers cannot tell a directory's edit apart, but since history its header says so. Those edits now have another eighth of the ballast, and other files' unwritten rows do not count against them. None of 60 seeds fails.
+After more rounds the refused edits' claims fill the catalog, in 12 of 16 seeds. Letting directories' rows pass that limit could leave none of the room that deletions need, so it was not tried.

@@ -187,12 +187,12 @@ async def remove_after_edits_on_four_filled_disks(world, more_rounds):
     await device.run(path.remove(final=True))
 
 
-@simulated(converges=False)
+@simulated(seeds=range(6), converges=False)
 async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world):
     await remove_after_edits_on_four_filled_disks(world, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edits apart")
+@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="refused edits have filled the catalog")
 @simulated(seeds=range(5), converges=False)
 async def test_so_it_can_after_more_rounds_of_edits(world):
     """In some schedules, enough room happens to be left."""

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.history import UNREFUSED
 from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import FileState
 from tenfold.store import mirrors
@@ -220,22 +221,24 @@ class Parts:
         self._allowance_bytes -= size
         self.accepted_bytes += size
 
-    def _may_use_ballast(self, file: File, delta: Delta, size: int) -> bool:
-        """Removing a name is a small edit in place. Deleting, and cleaning up after that, need most of the ballast.
+    def _may_use_ballast(self, file: File, state: FileState, delta: Delta, size: int) -> bool:
+        """Removing a name is a small edit in place. Deleting, and cleaning up after that, need half of the ballast.
 
-        One file gets half of the rest at most, so that a busy one leaves some for its directory.
+        Another eighth is kept for directories. One file gets half of the rest at most, so a busy one leaves some.
         """
         if size <= self._allowance_bytes or size > SMALL_EDIT_BYTES or self.free_bytes >= size or self.volume.full:
             return False
         base = file.state.copy(delta.base or b"", delta.share)
         in_place = base and delta.base != delta.version and delta.chunks <= base.header.chunks
-        room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
+        copy = state.copy(delta.version, delta.share)
+        tidies = copy and copy.header.history and copy.header.history.flags & UNREFUSED
+        # Other files' changed rows must not keep it out. They are bounded by `_admit_growth`.
+        promised_bytes = self.packs.buffered_bytes if tidies else self._promised_bytes
+        room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - promised_bytes
         if self._small_edits_limit_bytes is not None:
             room = min(room, self._small_edits_limit_bytes - self.used_bytes)
-        return (
-            bool(in_place)
-            and room - size - self._ballast_used[file.index] > ballast_for(self.packs.live_bytes) * 5 // 8
-        )
+        kept_bytes = ballast_for(self.packs.live_bytes) * (4 if tidies else 5) // 8
+        return bool(in_place) and room - size - self._ballast_used[file.index] > kept_bytes
 
     def _is_crowded(self) -> bool:
         volume = self.volume
@@ -333,7 +336,7 @@ class Parts:
         item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes, day))
         size = logged_bytes(len(item), len(records))
         if delta and (records or not (delta.extents or file.state.copies or (state.head and state.head.deleted))):
-            if self._may_use_ballast(file, delta, size):
+            if self._may_use_ballast(file, state, delta, size):
                 self.accepted_bytes += size
                 self._ballast_used[file.index] += len(records)
             else:
