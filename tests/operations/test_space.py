@@ -34,7 +34,6 @@ def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
     wait_for(lambda: used(member) <= HEADER_BYTES + HOME_BYTES)
 
 
-@pytest.mark.timeout(900)  # At the quota, each of about a hundred saves searches the whole trash.
 @pytest.mark.parametrize("final", [False, True])
 async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid, final):
     member = Member(shared_grid, f"churning {final}", quota="1 MB")

@@ -12,7 +12,7 @@ Servers go on holding a file from before today, so deleting it frees quota but n
 """
 
 import math
-from collections.abc import AsyncGenerator, Set
+from collections.abc import AsyncGenerator, Iterator, Set
 from contextlib import suppress
 
 from tenfold.client.directory.concurrency import each
@@ -43,6 +43,14 @@ class _StaysError(TenfoldError):
 
 def _turn_of(item: Item) -> tuple[bool, int]:
     return not (item.label and item.label.is_precaution), item.removed_us
+
+
+def _growing_batches(items: list[Item]) -> Iterator[list[Item]]:
+    """To weigh an entry takes about 90 requests, and at a full quota most saves need only the oldest."""
+    start, count = 0, 1
+    while batch := items[start : start + count]:
+        yield batch
+        start, count = start + count, min(4 * count, _WEIGHED_AT_ONCE)
 
 
 async def _had_names(versions: list[Revision], time_us: int) -> bool:
@@ -96,8 +104,7 @@ class GivingWay:
         """Each with what it frees once those before it have gone. Copies that are only a precaution come first."""
         items = sorted((item for item in self._walk.items if item.label), key=_turn_of)
         waiting: dict[Cap | None, list[Item]] = {}
-        for start in range(0, len(items), _WEIGHED_AT_ONCE):
-            batch = items[start : start + _WEIGHED_AT_ONCE]
+        for batch in _growing_batches(items):
             for item, entries in zip(batch, await each(batch, self._weigh), strict=True):
                 freed_bytes, earlier = 0, []
                 for entry in entries:
