@@ -163,6 +163,7 @@ The sections below list every entry.
 
 - [Following the bottleneck to 900 servers](scale.md)
 - [A thousand servers through a storm](a-thousand-servers.md)
+- [A thousand full servers](a-thousand-full-servers.md)
 - [Where a save's time goes, on 1,000 servers](where-the-time-goes.md)
 - [Nights off, revocations and full disks](after-the-storm.md)
 - [The storm on 900 servers, with members' round trips](storm-on-home-lines.md)

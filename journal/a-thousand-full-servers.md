@@ -15,3 +15,74 @@ The devices' machines are needed only once the servers are filled.
 
 The fillers used to be random, which works only where one process signs for all ten holders. Now they follow from the plan's seed. Each machine derives every filler's key, which takes 45 microseconds, and signs only those that its own servers hold.
 Signing once and copying would move 180 GB between machines.
+
+Filling took 410 to 560 s on each machine. Started together, all 1,000 full servers listened within 16 s and had caught up within 42 s. The largest took 200 MB of memory in the calm.
+
+## The first run
+
+At `f8e2fe61`, with the distances, loss and load of [the run with 500 shares](where-the-time-goes.md). The scenarios were `double --pace 0.7`, `cut` and `long-storm --pace 0.7`, once each and in that order, on one grid.
+Six machines' servers were profiled and the others traced. The hosts withheld 7 to 10% of the servers' 300 cores. The machines were held for 38 minutes, or 248 core-hours.
+
+**The checker found no wrong answer. But the grid collapsed in the cut, and again after the revocation.** In the storm two of the devices' 16 machines had not finished checking when the cluster was given back, so an eighth of its record is missing.
+
+### Where the time went
+
+Times are in ms. Three numbers are the median, p90 and p99. The limit is [counted as before](where-the-time-goes.md#the-table).
+
+| | The peak | Twice the peak |
+|---|---|---|
+| **A save** | **271 / 481 / 1,268** | **586 / 2,692 / 13,926** |
+| The busiest file | 714 / 1,922 / 3,623 | 3,695 / 5,827 / 6,963 |
+| Below the 1,000 busiest | 265 / 410 / 673 | 490 / 980 / 1,848 |
+| Saves; reads that failed | None | 8; 2,634, of 126,000 each |
+| **The limit:** two round trips to the seventh nearest holder | 155 / 209 / 240 | 205 / 213 / 510 |
+| Until the version leaves | 58 / 189 / 871 | 128 / 1,922 / 13,385 |
+| The write: half of the holders have answered | 60 / 107 / 155 | 113 / 197 / 350 |
+| Seven, which ends the round | 105 / 128 / 260 | 144 / 299 / 541 |
+| Nine | 120 / 265 / 379 | 271 / 552 / 1,061 |
+| The last | 250 / 364 / 820 | 394 / 961 / 2,122 |
+| The notice: seven | 105 / 128 / 255 | 141 / 282 / 471 |
+| After that: the council's poll | 2 / 59 / 130 | 35 / 271 / 598 |
+| **The mean wait of saves under 700 ms; of the others** | 96%; 4% of saves | 60%; 40% |
+| On the line | 154; 207 | 171; 184 |
+| A claim first | 32; 155 | 25; 102 |
+| Fetching the chunk and sealing | 25; 135 | 35; 110 |
+| Behind an earlier save of the file | 10; 353 | 11; 1,479 |
+| After a lost race | 2; 130 | 1; 120 |
+| Servers and queues | 30; 120 | 71; 211 |
+| A request was repeated | 8; 36 | 44; 110 |
+| The poll | 15; 38 | 48; 164 |
+| **The servers' cores:** computing; in the kernel; withheld; idle | 122; 53; 28; 94 | 180; 63; 21; 34 |
+
+At the peak the median save is 1.7 times its limit. The last saves were last because they waited behind earlier saves of their own file, which was the largest part for two in five of those over 700 ms.
+A full server costs little more in the calm than an empty one: 150 cores against 142. The only function that was hot for its size alone was a linear search among the archive's cards, at 2.5%.
+The most frequent request was the council's poll, twelve for each pair of a save and a read. On 30 servers one poll serves most files, so no earlier profile showed that.
+
+### The cut
+
+| From the cut | Saves confirmed in a second | Failed, of 30,000 | Median wait | Slots with a witness |
+|---|---|---|---|---|
+| 0 to 10 s, dark | 566 | 10,880 | 60 s | |
+| 10 to 20 s | 350 | 10,060 | 55 s | 58% |
+| 20 to 30 s | 402 | 6,855 | 47 s | 60% |
+| 30 to 40 s | 416 | 2,762 | 40 s | 62% |
+| 40 to 50 s | 1,142 | 879 | 33 s | 75% |
+| 50 to 60 s | 2,141 | 424 | 27 s | 86% |
+| 60 to 70 s | 2,837 | 168 | 20 s | 93% |
+
+A cut of 36% blocks more than half of the groups, and each began to replace its holders within seconds, as it is meant to. Servers joined 3,300 of the 10,240 slots, nearly all after the old holders were back.
+Every core was busy from the first seconds, so the returned servers needed 40 s to vote again, where a restart in the calm takes 20. The hottest function was the budget's review of waiting chores. In the end repair and history took a third of the processor while saves still waited 20 s.
+
+### The storm
+
+| Phase | Save median / p99 | Failed | Slots with a witness |
+|---|---|---|---|
+| Calm | 299 / 2,081 | 0 of 55,000 | All |
+| The first 21 s | 906 / 19,117 | 121 | |
+| The next 105 s | 453 / 21,107 | 1,876 | 85% |
+| Servers return, 42 s | 1,400 / 28,407 or more | 673 | 85% |
+| The revocation, 21 s | 906 / 21,960 | 468 | |
+| The next 189 s | 5,174 / among the failures | 29,150 of 501,000 | 75% |
+
+With 500 shares the same storm had failed 324 saves. Here only 38 joins finished in its first two minutes, and 40 to 80 a minute after the revocation. Half of the failures said that fewer than seven holders could answer.
+When the load had ended 163 of 43,415 files were still unavailable, and 20 million repairs were waiting. One read called its file damaged, which it was not.
