@@ -25,11 +25,11 @@ COPY_S = 8 * SIZE / MBIT / 1e6
 """Sent directly, a save takes 3.8 times this."""
 
 
-def at_home(world, mbit=MBIT):
+def at_home(world, mbit=MBIT, name="member"):
     for number, server in enumerate(world.servers):
         server.latency_s = 0.01 + 0.002 * number
         server.set_line(1000, 20)
-    device = world.device()
+    device = world.device(name)
     device.set_line(1000, mbit)
     world.network.jitter_s = 0
     return device

@@ -45,13 +45,24 @@ async def is_worth_it(peers: Peers, index: bytes, parts: list[Run]) -> bool:
     count, pace = sum(part.chunks for part in parts if part.chunks >= LEAST_STRIPE_CHUNKS), peers.host.uplink.pace
     may_be_slower = not pace.has_filled_line and pace.line_bytes_s < 2 * FIRST_BYTES_S
     least_bytes_s = min(pace.line_bytes_s / 2, peers.host.uplink.limit_bytes_s)
-    if count < MAX_RUN_CHUNKS or not (may_be_slower or saves_time(count, least_bytes_s, math.inf)):
+    if peers.takings_back:
+        gains = count > 0 and least_bytes_s < FAST_BYTES_S
+    else:
+        gains = count >= MAX_RUN_CHUNKS and (may_be_slower or saves_time(count, least_bytes_s, math.inf))
+    if not gains:
         return False
-    links = [link for link in peers.links_to(peers.groups.holders(index).servers) if not _is_on_this_machine(link)]
-    links, deadline = [link for link in links if link.connect()], peers.host.now() + _WELCOME_S
+    links, deadline = [link for link in _links_out(peers, index) if link.connect()], peers.host.now() + _WELCOME_S
     while sum(link.connected for link in links) < WRITE_QUORUM <= len(links) and peers.host.now() < deadline:
         await asyncio.sleep(MOMENT_S / 5)
     return may_take_stripes(links)
+
+
+def has_far_holders(peers: Peers, index: bytes) -> bool:
+    return may_take_stripes(_links_out(peers, index))
+
+
+def _links_out(peers: Peers, index: bytes) -> list[Link]:
+    return [link for link in peers.links_to(peers.groups.holders(index).servers) if not _is_on_this_machine(link)]
 
 
 def may_take_stripes(links: Iterable[Link]) -> bool:

@@ -12,6 +12,8 @@ device sends the share itself, so all the choices here are about time:
    sending it would take. A busy line sends only what is overdue, since other saves may keep it busy for hours.
 5. A process that is short of processor time is itself the narrowest place, and stripes cost it less. Its line counts
    as full, and the time for which it was kept from running is not held against coders.
+6. Taking caps back copies a whole tree, several files at once. That is *frugal*: on a slow line even short files go as
+   stripes, and an idle line waits for coders. It sends a third as much, and the files hide each other's waits.
 """
 
 import asyncio
@@ -193,6 +195,7 @@ class Striper:
         """When the last few ended, and how much the machine had sent by then."""
         self._carried_bytes_s = 0.0
         self._has_begun = False
+        self._is_frugal = bool(delivery.peers.takings_back)
         self._clock = _RunningClock(self._now)
         self._stalled_by_spell_s = 0.0
         self._changed = asyncio.Event()
@@ -242,6 +245,8 @@ class Striper:
         line_bytes_s = min(max(pace.line_bytes_s, 0, *spells), limit_bytes_s)
         if self._clock.is_starved and self._carried_bytes_s:
             line_bytes_s = min(line_bytes_s, self._carried_bytes_s)
+        if self._is_frugal:
+            return line_bytes_s < FAST_BYTES_S
         return saves_time(self._chunks_from[part], line_bytes_s, spare_bytes_s)
 
     def _review(self) -> None:
@@ -270,7 +275,7 @@ class Striper:
             waiting.append(want)
             if passage and passage.has_arrived and want.asked_at is None and want.holder.protocol:
                 self._gather(want, passage)
-        if is_idle or self._is_retired:
+        if (is_idle and not self._is_frugal) or self._is_retired:
             self._use_line(waiting)
         elif spell != self._spells[-1]:
             self._send_late(waiting, is_idle=False)
@@ -319,13 +324,15 @@ class Striper:
         if not self.is_striping or part.chunks < LEAST_STRIPE_CHUNKS:
             return False
         takers = self._takers(part)
+        if self._is_frugal and len(takers) >= LEAST_TAKERS and self._delivery.elapsed_s() < _SOON_S:
+            return True  # What they have to spare is yet to be heard.
         least_bytes_s = passed_bytes(part.chunks) / self._allowed_s(part)
         return len(takers) >= LEAST_TAKERS and any(holder.spare_bytes_s >= least_bytes_s for holder in takers)
 
     def _allowed_s(self, part: Run) -> float:
         """A coder must be done before the device could have sent seven shares of all the rest."""
         direct_s = WRITE_QUORUM * self._chunks_from[part] * RECORD_BYTES / self._bytes_s
-        return min(max(direct_s, _SOON_S), _LONGEST_S)
+        return _LONGEST_S if self._is_frugal else min(max(direct_s, _SOON_S), _LONGEST_S)
 
     def _takers(self, part: Run) -> list[_Holder]:
         lacking = self._lacking(part) - self._sent_directly.get(part, set())
@@ -388,6 +395,7 @@ class Striper:
                 since = max(since, got_at) if asked_at <= since else since
                 trips_s = _TRIPS * (want.holder.link.least_s + passage.coder.link.least_s)
                 waited_s, due_s = self._clock() - since - min(trips_s, _SOON_S / 2), passage.due_s
+                due_s = GATHER_S if self._is_frugal else due_s  # Its coder may have the other files' stripes too.
                 if waited_s > min(direct_s, due_s) and self._send_directly(want) and waited_s > due_s:
                     self._note_miss(passage)
 
