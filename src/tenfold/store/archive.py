@@ -9,7 +9,7 @@ import asyncio
 import re
 import struct
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import chain
@@ -17,9 +17,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenfold.format.chunks import HASH_BYTES
 from tenfold.store import cells
 from tenfold.store.errors import DiskFullError
 from tenfold.store.numbering import gap_after
+from tenfold.store.packed import END, PackedTable
 from tenfold.store.shelf import Place, Shelf
 from tenfold.store.volume import JOB_BYTES, Volume, unreadable
 
@@ -36,7 +38,8 @@ _SUMMED_RANGES = 256
 _REVIEW = struct.Struct(f"<32s{_DIGEST_AT - 28}xI{_CARD.size - _DIGEST_AT - 8}x")
 _SHARE_AT = struct.calcsize("<32sIII")
 _SHARE = struct.Struct(f">H{_SHARE_AT - 2}xB{_CARD.size - _SHARE_AT - 1}x")
-_BUCKET_BITS = 12
+_SUMS = struct.Struct(f"<32xIIIx{ANCHOR_BYTES}x32sQQQ17xQ4x")
+"""A card's place, and what its owner's account has of it."""
 _FRAME_BYTES = 64 << 10
 _SLACK_BYTES = 16 << 10
 _MOST_SPARES = 4
@@ -115,15 +118,9 @@ def _mirrors(generation: int) -> list[str]:
     return [f"kept-table-{generation:011}-{mirror}" for mirror in "ab"]
 
 
-def _bucket(index: bytes) -> int:
-    return int.from_bytes(index[:2]) >> 16 - _BUCKET_BITS
-
-
-def _offset(cards: bytearray, index: bytes) -> int:
-    at = cards.find(index)
-    while at > 0 and at % _CARD.size:
-        at = cards.find(index, at + 1)
-    return at
+def _edge(start: int) -> bytes:
+    """Of the indexes that start with these two bytes."""
+    return start.to_bytes(2) if start < 1 << 16 else END
 
 
 class Archive:
@@ -133,8 +130,7 @@ class Archive:
         self.live = Counter[int]()
         """By pack, the bytes that cards lead to."""
         self._volume = volume
-        self._cards: dict[int, bytearray] = {}
-        self._card_count = 0
+        self._cards = PackedTable(HASH_BYTES, _CARD.size)
         self._digest_sums: dict[tuple[int, int], list[int]] = {}
         """Of the ranges that have been asked about."""
         self._generations = sorted({int(match[1]) for match in map(_TABLE.fullmatch, names) if match})
@@ -154,7 +150,7 @@ class Archive:
     @property
     def owed_bytes(self) -> int:
         """About the most room that the next `sync` needs."""
-        table_bytes = _stored_bytes(self._card_count * _CARD.size + 16 * len(self.live)) + cells.BLOCK_BYTES
+        table_bytes = _stored_bytes(self._cards.size + 16 * len(self.live)) + cells.BLOCK_BYTES
         return self.shelf.buffered_bytes + 3 * table_bytes if self.shelf.size else 0
 
     @property
@@ -165,26 +161,28 @@ class Archive:
     # ---- Cards ----
 
     def card(self, index: bytes) -> Card | None:
-        cards = self._cards.get(_bucket(index))
-        return Card(*_CARD.unpack_from(cards, at)) if cards and (at := _offset(cards, index)) >= 0 else None
+        packed = self._cards.get(index)
+        return Card(*_CARD.unpack(packed)) if packed else None
 
     async def cards(self, lo: int = 0, hi: int = 1 << 16, owner: bytes = b"") -> AsyncIterator[Card]:
         """Those whose indexes start with two bytes from `lo` up to `hi`, in order."""
-        for number in sorted(self._cards):
-            if lo >> 16 - _BUCKET_BITS <= number <= hi - 1 >> 16 - _BUCKET_BITS and owner in self._cards[number]:
-                for card in sorted(map(Card._make, _CARD.iter_unpack(self._cards[number]))):
-                    if lo <= int.from_bytes(card.file[:2]) < hi and card.owner.startswith(owner):
+        start, stop = _edge(lo), _edge(hi)
+        while run := next(self._cards.runs(start, stop), b""):
+            start = run[-_CARD.size :][:HASH_BYTES] + b"\0"
+            if owner in run:
+                for card in map(Card._make, _CARD.iter_unpack(run)):
+                    if card.owner.startswith(owner):
                         yield card
                 await self._volume.breathe()
 
     def due(self, now_s: int) -> list[bytes]:
         """In order, the files whose `review_s` has come."""
-        found = chain.from_iterable(map(_REVIEW.iter_unpack, self._cards.values()))
-        return sorted(index for index, review_s in found if review_s <= now_s)
+        found = chain.from_iterable(map(_REVIEW.iter_unpack, self._cards.runs()))
+        return [index for index, review_s in found if review_s <= now_s]
 
     def shares(self, bits: int) -> set[tuple[int, int]]:
         """The first bits of each card's index, with its share number."""
-        found = set(chain.from_iterable(map(_SHARE.iter_unpack, self._cards.values())))
+        found = set(chain.from_iterable(map(_SHARE.iter_unpack, self._cards.runs())))
         return {(start >> 16 - bits, share) for start, share in found}
 
     def digest_sums(self, lo: int, hi: int) -> list[int]:
@@ -193,26 +191,20 @@ class Archive:
             if len(self._digest_sums) >= _SUMMED_RANGES:
                 self._digest_sums.clear()
             sums = self._digest_sums[lo, hi] = [0] * 256
-            for cards in self._buckets(lo, hi):
+            for cards in self._cards.runs(_edge(lo), _edge(hi)):
                 for index, digest in _DIGEST.iter_unpack(cards):
-                    if lo <= index[0] << 8 | index[1] < hi:
-                        sums[index[-1]] ^= digest
+                    sums[index[-1]] ^= digest
         return self._digest_sums[lo, hi]
 
     def digests(self, lo: int, hi: int, last_bytes: Collection[int]) -> dict[bytes, int]:
         """By file, for those in that range whose indexes end in one of these bytes. No other card is unpacked."""
         is_wanted, found = bytes(byte in last_bytes for byte in range(256)), {}
-        for cards in self._buckets(lo, hi) if last_bytes else ():
+        for cards in self._cards.runs(_edge(lo), _edge(hi)) if last_bytes else ():
             marks, at = cards[31 :: _CARD.size].translate(is_wanted), -1
             while (at := marks.find(1, at + 1)) >= 0:
                 index, digest = _DIGEST.unpack_from(cards, at * _CARD.size)
-                if lo <= index[0] << 8 | index[1] < hi:
-                    found[index] = digest
+                found[index] = digest
         return found
-
-    def _buckets(self, lo: int, hi: int) -> Iterator[bytearray]:
-        numbers = range(lo >> 16 - _BUCKET_BITS, (hi - 1 >> 16 - _BUCKET_BITS) + 1)
-        return filter(None, map(self._cards.get, numbers))
 
     @asynccontextmanager
     async def changing(self, index: bytes) -> AsyncIterator[None]:
@@ -241,33 +233,31 @@ class Archive:
     def put(self, card: Card, gained: Mapping[int, int]) -> None:
         """`gained` has, by pack, how many more bytes the file uses now."""
         self._changed[card.file] = packed = _CARD.pack(*card)
-        self._set(card, packed)
+        if old := self.card(card.file):
+            self._count(old, -1)
+        if card.pack:
+            self._count(card, 1)
+        self._cards.put(packed) if card.pack else self._cards.remove(card.file)
         self.live.update(gained)
         self._recounted.update(gained)
         if self._census and card.file <= self._census[0]:
             self._census[1].update(gained)
 
-    def _set(self, card: Card, packed: bytes) -> None:
-        cards = self._cards.setdefault(_bucket(card.file), bytearray())
-        if (at := _offset(cards, card.file)) >= 0:
-            self._count(Card(*_CARD.unpack_from(cards, at)), -1)
-            del cards[at : at + _CARD.size]
-        if card.pack:
-            self._count(card, 1)
-            cards += packed
-
     def _count(self, card: Card, sign: int) -> None:
-        self._card_count += sign
         for (lo, hi), sums in self._digest_sums.items():
             if lo <= card.file[0] << 8 | card.file[1] < hi:
                 sums[card.file[-1]] ^= card.digest
-        account = self.accounts.setdefault(card.owner, Account())
-        account.quota_bytes = max(account.quota_bytes, card.quota_bytes)
-        account.kept_bytes += sign * card.kept_bytes
-        account.guarded_bytes += sign * card.guarded_bytes
-        account.held_bytes += sign * card.held_bytes
+        sums = sign * card.kept_bytes, sign * card.guarded_bytes, sign * card.held_bytes
+        self._charge(card.owner, card.quota_bytes, *sums)
+
+    def _charge(self, owner: bytes, quota_bytes: int, kept_bytes: int, guarded_bytes: int, held_bytes: int) -> None:
+        account = self.accounts.get(owner) or self.accounts.setdefault(owner, Account())
+        account.quota_bytes = max(account.quota_bytes, quota_bytes)
+        account.kept_bytes += kept_bytes
+        account.guarded_bytes += guarded_bytes
+        account.held_bytes += held_bytes
         if not account.kept_bytes:
-            del self.accounts[card.owner]
+            del self.accounts[owner]
 
     async def recount(self, used_by: Callable[[bytes], Awaitable[Mapping[int, int] | None]]) -> None:
         """A list that has rotted leaves its blobs counted as live.
@@ -289,12 +279,7 @@ class Archive:
             self._census = None
 
     def _next_file(self, after: bytes) -> bytes | None:
-        for number in range(_bucket(after), 1 << _BUCKET_BITS):
-            cards = self._cards.get(number, b"")
-            files = (bytes(cards[at : at + 32]) for at in range(0, len(cards), _CARD.size))
-            if found := min((file for file in files if file > after), default=None):
-                return found
-        return None
+        return self._cards.take(after + b"\0", _CARD.size)[0][:HASH_BYTES] or None
 
     # ---- The table ----
 
@@ -304,13 +289,20 @@ class Archive:
             batches, live, size = await self._read_table(generation)
             if any(live[pack] > 0 for pack in self.shelf.sizes):
                 self.live, self._table_bytes = live, size
-                for cards in batches:
-                    for start in range(0, len(cards), _CARD.size):
-                        card = Card(*_CARD.unpack_from(cards, start))
-                        card = card if self.shelf.has(card.place) else Card(card.file, 0)
-                        self._set(card, cards[start : start + _CARD.size])
+                self._take_cards(b"".join(batches))
                 break
         self.shelf.last = max([self.shelf.last, *self.live])
+
+    def _take_cards(self, logged: bytes) -> None:
+        """The last of each file's counts. A start does this for every card, so none is unpacked whole."""
+        size, sizes, kept = _CARD.size, self.shelf.sizes, []
+        last = {logged[at : at + HASH_BYTES]: logged[at : at + size] for at in range(0, len(logged), size)}
+        for packed in sorted(last.values()):
+            pack, offset, length, owner, quota_bytes, kept_bytes, guarded_bytes, held_bytes = _SUMS.unpack(packed)
+            if pack and offset + length <= sizes.get(pack, 0):
+                kept.append(packed)
+                self._charge(owner, quota_bytes, kept_bytes, guarded_bytes, held_bytes)
+        self._cards.replace(b"", END, b"".join(kept))
 
     async def _read_table(self, generation: int) -> tuple[list[bytes], Counter[int], int]:
         """Its cards in order, the live bytes of each pack, and its length, as of its last whole `sync`."""
@@ -356,21 +348,24 @@ class Archive:
                 await shelf.remove(pack)
                 del self.live[pack]
 
-    async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int], to_free: bool) -> None:
+    async def _write(self, cards: Iterable[bytes], packs: Iterable[int], to_free: bool) -> None:
         volume, at = self._volume, self._table_bytes
         write = volume.try_write_to_free if to_free else volume.try_write
-        if not self._is_begun or at > 3 * self._card_count * _CARD.size + 16 * len(self.live) + _SLACK_BYTES:
+        if not self._is_begun or at > 3 * self._cards.size + 16 * len(self.live) + _SLACK_BYTES:
             last = max(self._generations, default=0)
             self._generations.append(last + 1 + (0 if self._is_begun else gap_after(last, volume.disk)))
-            cards, packs, at = self._cards.values(), self.live, 0
+            cards, packs, at = self._cards.runs(), self.live, 0
         names, is_new = _mirrors(self._generations[-1]), not at
         packed, live = b"".join(cards), {pack: self.live[pack] for pack in packs}
         await self.shelf.flush(sync=True, to_free=to_free)
-        step = _FRAME_BYTES // _CARD.size * _CARD.size
+        step, stored = _FRAME_BYTES // _CARD.size * _CARD.size, b""
         for start in range(0, len(packed) + 1, step):
             frame = _Frame.of(packed[start : start + step], live if start + step > len(packed) else None)
             body = msgspec.msgpack.encode(frame)
-            stored = cells.encode(_tag(self._generations[-1], at), body, spares=_spares(len(body)))
+            stored += cells.encode(_tag(self._generations[-1], at + len(stored)), body, spares=_spares(len(body)))
+            if frame.live is None and len(stored) + 2 * _FRAME_BYTES < JOB_BYTES:  # They share a turn at the disk.
+                await volume.breathe()
+                continue
             try:
                 for name in names:
                     await write(partial(volume.disk.write, name, at, stored))
@@ -378,7 +373,7 @@ class Archive:
                 for name in names * is_new:  # Or else each try would take what little room had come free.
                     await volume.try_write(partial(volume.remove, name))
                 raise
-            at += len(stored)
+            at, stored = at + len(stored), b""
         for synced in (*names, *[None] * is_new):
             await volume.try_write(partial(volume.sync, synced))
         self._table_bytes, self._is_begun = at, True
