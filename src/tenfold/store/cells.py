@@ -20,6 +20,7 @@ BLOCK_BYTES = 4096
 
 _CHECKSUM_BYTES = 4
 _HEAD = struct.Struct("<IQII")
+_TAG = struct.Struct(f"<{_CHECKSUM_BYTES}xQ{CELL_BYTES - _CHECKSUM_BYTES - 8}x")
 PAYLOAD_BYTES = CELL_BYTES - _HEAD.size
 
 Cell = tuple[int, int, int, bytes]
@@ -49,11 +50,21 @@ def encode(tag: int, data: bytes, sector: int | None = None, spares: int = 0) ->
 
 def scan(data: bytes, sector: int | None = None) -> Iterator[Cell | None]:
     """Each sector's cell, or None where it holds no sound one."""
-    view, seeds = memoryview(data), _seeds(sector)
-    for at in range(0, len(data) - CELL_BYTES + 1, CELL_BYTES):
-        checksum, tag, position, length = _HEAD.unpack_from(data, at)
-        sound = checksum == zlib.crc32(view[at + _CHECKSUM_BYTES : at + CELL_BYTES], next(seeds))
-        yield (tag, position, length, data[at + _HEAD.size : at + CELL_BYTES]) if sound else None
+    return map(_cell_at, itertools.repeat(data), range(0, len(data) - CELL_BYTES + 1, CELL_BYTES), _seeds(sector))
+
+
+def tagged(data: bytes, tags: range) -> Iterator[tuple[int, Cell]]:
+    """The sound cells with such a tag, each with its offset. No other sector's checksum is worked out."""
+    whole = memoryview(data)[: len(data) - len(data) % CELL_BYTES]
+    for sector in [sector for sector, (tag,) in enumerate(_TAG.iter_unpack(whole)) if tag in tags]:
+        if cell := _cell_at(data, at := sector * CELL_BYTES, 0):
+            yield at, cell
+
+
+def _cell_at(data: bytes, at: int, seed: int) -> Cell | None:
+    checksum, tag, position, length = _HEAD.unpack_from(data, at)
+    is_sound = checksum == zlib.crc32(data[at + _CHECKSUM_BYTES : at + CELL_BYTES], seed)
+    return (tag, position, length, data[at + _HEAD.size : at + CELL_BYTES]) if is_sound else None
 
 
 class Text:

@@ -48,6 +48,11 @@ def mark(number: int) -> bytes:
     return _cells.encode(number << _PART_BITS | _MARK, b"", 0, None)
 
 
+def tags_of(first: int, stop: int) -> range:
+    """Of the cells of the frames with these numbers."""
+    return range(first << _PART_BITS, stop << _PART_BITS)
+
+
 def number_of(cell: Cell) -> int:
     return cell[0] >> _PART_BITS
 

@@ -117,13 +117,13 @@ async def _scan(
     last, sectors = 0, list[Sector]()
     for file, offset in ((file, at) for file, size in enumerate(log.sizes) for at in range(0, size, READ_BYTES)):
         data = await _read(volume, file, offset, min(READ_BYTES, log.sizes[file] - offset), failed)
-        for sector, cell in enumerate(cells.scan(data), offset // CELL_BYTES):
-            if cell and start - 1 <= (number := frames.number_of(cell)) < start + NUMBERS:
-                (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
-                if number > last:
-                    last, sectors = number, []
-                if number == last:
-                    sectors.append((file, sector * CELL_BYTES))
+        for at, cell in cells.tagged(data, frames.tags_of(start - 1, start + NUMBERS)):
+            number = frames.number_of(cell)
+            (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
+            if number > last:
+                last, sectors = number, []
+            if number == last:
+                sectors.append((file, offset + at))
     return found, last, sectors
 
 
