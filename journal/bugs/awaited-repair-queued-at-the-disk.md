@@ -21,3 +21,6 @@ No save failed in it, but 57 took over 2 s, and all eight that were traced went 
 In the simulator, with such a queue at the four, at the six or at all, the save failed every time. It now takes 0.2 to 1.2 s.
 
 **Test.** `tests/simulation/test_awaited_repair.py`
+
+**Joins waited in the same queue.** The run also showed rows that a returning holder had asked for waiting 7 to 12 s each, so its votes came late. They now have a queue ahead of repair's, within the same quarter of the disk's time.
+At members' urgency, a stand-in's adoption of 20,000 rows would have crowded their reads out. In the simulator a holder that had missed eight files was back after 82 to 104 s, and now is after 0.9.

@@ -1,6 +1,7 @@
 """A save that needs holders which lag, while other repair queues at every hard disk."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -49,3 +50,17 @@ async def test_holders_that_a_save_waits_for_do_not_queue_behind_other_repair(wo
     began_s = world.clock()
     await writer.write(50 * CHUNK_BYTES, b"on a base that four lack")
     assert world.clock() - began_s < 2
+
+
+@simulated(converges=False)
+async def test_a_restarted_holder_gets_the_rows_that_it_has_missed_ahead_of_repair(world):
+    world.patches.enter_context(mock.patch("tenfold.store.files.CACHED_BYTES", 0))
+    returning, *others = world.servers
+    returning.kill()
+    for _ in range(8):
+        await created(world, b"missed")
+    await asyncio.sleep(70)
+    for server in others:
+        keep_busy(server)
+    returning.start()
+    await world.until(lambda: returning.server and returning.server.membership.ready, 3)
