@@ -18,7 +18,7 @@ def test_filled_servers_have_the_same_signed_files_with_owners_history_and_holds
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     Layout(tmp_path).create(10, 10**10)
     grid, owners = LocalGrid(tmp_path), [keys.identity().key for keys in write_plan(tmp_path, 0, 2, 1).members]
-    fill(grid, 600)
+    fill(grid, tmp_path, 600)
 
     async def examine(server):
         store = Store.open(FolderDisk(Path(server["dir"])))

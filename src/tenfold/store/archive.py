@@ -247,8 +247,8 @@ class Archive:
         for (lo, hi), sums in self._digest_sums.items():
             if lo <= card.file[0] << 8 | card.file[1] < hi:
                 sums[card.file[-1]] ^= card.digest
-        sums = sign * card.kept_bytes, sign * card.guarded_bytes, sign * card.held_bytes
-        self._charge(card.owner, card.quota_bytes, *sums)
+        charges = sign * card.kept_bytes, sign * card.guarded_bytes, sign * card.held_bytes
+        self._charge(card.owner, card.quota_bytes, *charges)
 
     def _charge(self, owner: bytes, quota_bytes: int, kept_bytes: int, guarded_bytes: int, held_bytes: int) -> None:
         account = self.accounts.get(owner) or self.accounts.setdefault(owner, Account())
