@@ -145,6 +145,7 @@ The sections below list every entry.
 - [Ten councillors record a takeover, and eight sign it](too-few-change-the-holders.md)
 - [A group's decisions as one pure function](pure-duty.md)
 - [Replacing the holders that block a save](roll-calls.md)
+- [Waiting out a wide outage](waiting-out-a-wide-outage.md)
 - [Stand-ins that adopt nothing, and holders that return at once](unpaid-debts.md)
 - [Taking no slowness for failure](slowness-is-not-failure.md)
 

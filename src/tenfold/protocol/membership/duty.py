@@ -20,7 +20,7 @@ from functools import partial
 
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership import actions as do
-from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership import quorum, succession
 from tenfold.protocol.membership.actions import Action, Event, Rest, Step, Task
 from tenfold.protocol.membership.inviters import Inviters
 from tenfold.protocol.membership.renewal import Next, Renewal
@@ -115,6 +115,11 @@ class Duty:
     def rank(self, silence: Silence) -> int:
         """Of those that wait for credit, joins go first, and then the groups with the most holders away."""
         return 0 if self._is_joining() else self._present(silence)
+
+    def may_replace(self, silence: Silence, now: float) -> bool:
+        """Whether its next poll could have holders replaced with no grace."""
+        silent = sum(not silence.is_lively(key) for key in self._seat.holders)
+        return self._seat.witness and (self._seat.hurried_until > now or not succession.grace_s(silent))
 
     def _is_joining(self) -> bool:
         seat = self._seat

@@ -90,6 +90,8 @@ class Replacer:
 
     def leisure(self, conditions: Conditions, now: float) -> Leisure:
         seat, silence = self._seat, conditions.silence
+        if conditions.outage_wait_s and not conditions.finds_successors:
+            return Leisure(conditions.outage_wait_s)
         due_at = self._letdowns.due_at(seat.view, self._invited)
         if now < seat.hurried_until or conditions.finds_successors or now >= min(self._poll_at, due_at):
             return Leisure(0.0)
@@ -134,6 +136,8 @@ class Replacer:
         hurried = now < seat.hurried_until
         self._given_up += blockers
         vacant, rest_s = self._vacancies(answers, conditions.silence, now, hurried=hurried)
+        if conditions.outage_wait_s:
+            vacant, rest_s, self._given_up = [], min(rest_s, conditions.outage_wait_s), []
         reopens = conditions.wants_era and seat.has_lost_disks(answers)
         joinable = reopens or seat.may_adopt_from(answers)
         self._letdowns.judge(view, answers, now)
@@ -141,13 +145,14 @@ class Replacer:
         changes = self._letdowns.plan(view, answers, planner) if joinable else []
         if not seat.could_take_over(answers):  # A bid would only unseat a holder that still counts for reads.
             changes = [change for change in changes if change.slot in vacant]
-        needed = self._needed(changes, answers) if conditions.is_late else changes
+        needed = self._needed(changes, answers) if conditions.is_late or conditions.has_wide_outage else changes
         self._put_off_since = min(self._put_off_since, now) if needed != changes else math.inf
         if is_put_off := needed != changes and now < self._put_off_since + PUT_OFF_S:
             changes, rest_s = needed, min(rest_s, 2 * MOVING_S)
         urgent = bool(vacant) and any(change.urgent for change in changes)  # A return is left to the leader.
         self._vacant_since = (self._vacant_since or now) if urgent else None
-        if not (urgent or conditions.is_woken):  # A request that came during the poll gets a poll of its own.
+        # A request that came during the poll gets a poll of its own.
+        if not (urgent or conditions.is_woken or conditions.outage_wait_s):
             seat.hurried_until = 0.0
         leads = (
             hurried
@@ -157,7 +162,7 @@ class Replacer:
             or bool(eras.recalled(view, answers))  # The leader may be one that lacks nothing, and seldom polls.
             or succession.first_replacer(view, seat.group.prefix, seat.councillors, answers) == seat.key
         )
-        is_all = joinable and not is_put_off
+        is_all = joinable and not (is_put_off or conditions.outage_wait_s)
         return Plan(DEPUTY_S if urgent and not leads else rest_s, leads, changes, view, answers, now, is_all, reopens)
 
     def invite(self, plan: Plan, conditions: Conditions) -> tuple[list[Send], float]:

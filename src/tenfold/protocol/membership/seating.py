@@ -56,6 +56,9 @@ class Conditions(NamedTuple):
     """Requests are queueing, here or at most of its fellows."""
     grace_s: float = 0.0
     """How much longer than usual an answer may take because of that."""
+    has_wide_outage: bool = False
+    outage_wait_s: float = 0.0
+    """For so much longer the group replaces no silent holder. See `outages.py`."""
     is_departing: bool = False
     finds_successors: bool = False
     """The server wants to give up its slots, and does not wait for the group's leader."""

@@ -11,6 +11,7 @@ from tenfold.protocol.membership.seating import Answers
 from tenfold.protocol.membership.view import NO_VIEW
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.server.membership import joining
+from tenfold.server.membership.census import Census
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
@@ -20,6 +21,7 @@ LONGEST_S = 3.5
 """A device waits a little longer for its answer."""
 LAST_BID_S = 0.5
 """How long the answer waits for the other stand-ins once one has bid."""
+PAUSE_S = 2.0
 _RECHECK_S = 0.02
 
 
@@ -41,19 +43,27 @@ def _note_questions(seat: Seat) -> list[bytes]:
 class Alarms:
     """A holder's, for one group. `replace` is given a poll and the holders to give up, and invites stand-ins."""
 
-    def __init__(self, seat: Seat, replace: Callable[[Answers, Collection[bytes]], object]) -> None:
-        self._seat = seat
+    def __init__(self, seat: Seat, census: Census, replace: Callable[[Answers, Collection[bytes]], object]) -> None:
+        self._seat, self._census = seat, census
         self._now = seat.local.host.now
         self._replace = replace
         self._check: asyncio.Task[None] | None = None
         self._rests_until = -math.inf
 
     async def answer(self) -> None:
-        """Returns once stand-ins have bid for the slots that block saves, or there turn out to be none."""
+        """Returns once stand-ins have bid for the slots that block saves, or there turn out to be none.
+
+        While a wide outage is waited out, the answer comes late, so that the device repeats its saves less often.
+        """
+        if wait_s := self._wait_s():
+            return await asyncio.sleep(min(wait_s, PAUSE_S))
         if not self._check and self._seat.witness and self._now() >= self._rests_until:
             self._check = self._seat.local.spawn(self._run())
         if self._check:
             await asyncio.wait([self._check], timeout=LONGEST_S)
+
+    def _wait_s(self) -> float:
+        return self._census.wait_s(self._seat.group.prefix)
 
     async def _run(self) -> None:
         try:
@@ -69,7 +79,12 @@ class Alarms:
         seat, roll_call, is_spread = self._seat, self._seat.local.roll_call, False
         _note_questions(seat)
         poll = asyncio.ensure_future(joining.look(seat, 1.5 * MARGIN_S))
+        census = self._census.begin()
         try:
+            if census:
+                await asyncio.wait([census])
+                if self._wait_s():
+                    return {}, set()
             ends_at = self._now() + LONGEST_S
             while (now := self._now()) < ends_at:
                 if not is_spread and roll_call.blockers(seat.view, now + 1.5 * MARGIN_S):

@@ -1,0 +1,75 @@
+"""Waiting out an outage that is too wide to answer at once. No answer depends on it, only how soon saves go on.
+
+To replace a holder takes hundreds of requests. When a third of the grid falls silent, most groups need several, which
+is more than the rest can do beside their members' work. But so many servers seldom die together: their power or their
+route has failed, and they will most likely be back before that work is done.
+
+1. Before replacing holders, a server takes a *census* of its neighbours. The outage is *wide* if a quarter are silent.
+2. Each group then waits for its turn, and goes on waiting while servers are coming back.
+3. After that, only slots that block saves are filled, as when the server is late (`replacing.py`).
+4. A server that has just restarted may have been part of such an outage. It waits as if that had begun a while ago.
+"""
+
+import math
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.placement import COUNCIL_SIZE
+from tenfold.protocol.membership.silence import PUT_OFF_S, Silence
+from tenfold.protocol.membership.view import View
+
+LEAST_NEIGHBOURS = COUNCIL_SIZE
+"""A server that knows no more than one council has too few groups for their changes to overload it."""
+MOST_ASKED = 64
+"""With so many, 3% of censuses take a loss of 15% for wide, and as many miss one of 36%."""
+FRESH_S = (1.0, 5.0)
+"""How long a census serves: the first, and one that closely follows another."""
+TURNS_S = (12.0, 20.0)
+"""From the outage's beginning, for the first group and the last."""
+LONGEST_S = 25.0
+"""Unless the server is late. A save waits for 30 s."""
+RETURN_S = 4.0
+"""Servers are coming back if one has done so within this time."""
+_OVER_S = 30.0
+_GOLDEN = 0.618034
+
+
+def wide_from(asked: int) -> int:
+    """So many silent servers make an outage wide. One group's bad luck never does."""
+    return max(TOTAL_SHARES, math.ceil(asked / 4))
+
+
+def may_be_wide(silence: Silence) -> bool:
+    """Whether heartbeats alone give reason for a census."""
+    silent = sum(not silence.is_lively(key) for key in silence.ticks if key not in silence.barred)
+    return silent > len(silence.ticks) / 5
+
+
+def shows_restart(before: View, after: View) -> bool:
+    return any(old.tenure == new.tenure and old.run < new.run for old, new in zip(before.bids, after.bids, strict=True))
+
+
+class Outage:
+    """One server's, for all its groups."""
+
+    def __init__(self) -> None:
+        self._began_at = self._wide_at = self._returned_at = -math.inf
+
+    def note_wide(self, now: float, lasted_s: float = 0.0) -> None:
+        if not (self.is_wide(now) or now < self._began_at + LONGEST_S):
+            self._began_at = now - lasted_s
+        self._wide_at = now
+
+    def note_restart(self, now: float) -> None:
+        self._began_at, self._returned_at = now - TURNS_S[0], now
+
+    def note_return(self, now: float) -> None:
+        self._returned_at = now
+
+    def is_wide(self, now: float) -> bool:
+        return now < self._wide_at + _OVER_S
+
+    def wait_s(self, prefix: int, now: float, *, is_late: bool) -> float:
+        """How much longer the group with this prefix replaces no holder."""
+        turn_at = self._began_at + TURNS_S[0] + (TURNS_S[1] - TURNS_S[0]) * (prefix * _GOLDEN % 1)
+        last_at = self._began_at + (PUT_OFF_S if is_late else LONGEST_S)
+        return max(0.0, min(max(turn_at, self._returned_at + RETURN_S), last_at) - now)
