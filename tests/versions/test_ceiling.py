@@ -222,3 +222,17 @@ async def test_on_a_larger_grid_the_ceiling_is_for_all_servers_together(world, g
         refused += await flood(world, root, [name], size=35_000)
         await asyncio.sleep(1)
     assert refused >= 17
+
+
+@on_device(converges=False)
+async def test_a_program_that_signs_every_save_as_taking_caps_back_cannot_pile_up_holds(world, grid):
+    await limit(world, grid, QUOTA)
+    with grid.peers.taking_back():
+        await grid.create(world.random.randbytes(9 * TENTH))
+        for _ in range(5):
+            with suppress(RefusedError):
+                file = await grid.create(world.random.randbytes(9 * TENTH))
+                await later(world, 1, reviewed=False)
+                await file.delete()
+                await settled()
+    assert CEILING < await total(grid) <= CEILING + QUOTA

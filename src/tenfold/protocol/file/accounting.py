@@ -26,8 +26,8 @@ def file_bytes(share_bytes: float) -> int:
 def limit_for(quota_bytes: int, head: Header | None, header: Header) -> int:
     """In bytes of one share, what the owner may store once `header` has followed `head`."""
     overdraws = header.section(Tag.OVERDRAFT) or (head and header.size < head.size)
-    quotas = 2 if takes_back(header) else 1  # A file is copied before it is closed, and no quota may prevent that.
-    return quotas * share_bytes(quota_bytes) + (share_bytes(OVERDRAFT_BYTES) if overdraws else 0)
+    for_copy = quota_bytes if takes_back(header) else 0  # A file is copied before it is closed.
+    return share_bytes(quota_bytes) + share_bytes(max(for_copy, OVERDRAFT_BYTES if overdraws else 0))
 
 
 def grid_total(reports: Sequence[int], scale: float) -> float:

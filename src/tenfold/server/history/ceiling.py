@@ -11,6 +11,7 @@
 4. Directories, restores and saves that change only the header may add a MiB a day above the ceiling. So names can
    still be removed, and history forgotten.
 5. Taking caps back copies a tree while the old one is held. Saves that the owner signs for that get one more quota.
+   The second quota that `accounting.limit_for` lets their files have is part of that one.
 6. On more than ten servers the ceiling is audited as quotas are.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
    the file short, needs room for them all.
@@ -123,17 +124,19 @@ class Ceiling:
         if base and owner_of(base.header.deed).key == owner.key:
             growth = max(0, header.chunks - base.header.chunks) * RECORD_BYTES
         files = self._files_bytes(owner.key)
-        quota = max(files, self._quota_bytes(owner))  # A member whose quota was lowered can still edit what they have.
-        if not (base or _tidies(header)) and files + growth > quota:
+        given, takes_back = self._quota_bytes(owner), holding.takes_back(header)
+        quota = max(files, given)  # A member whose quota was lowered can still edit what they have.
+        most = max(quota, 2 * given * takes_back)
+        if not (base or _tidies(header)) and files + growth > most:
             return  # The quota refuses it. Trash may then give way, and today's is not held.
-        growth = min(growth, quota - files)
+        growth = min(growth, most - files)
         total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
         if total <= ceiling and self._fits_the_grid(owner.key, growth + cost.held_bytes + guarded, ceiling):
             return
         changed = _worth(base.header) if base and cost.begins_hold else 0
         if not (
             self._is_light(owner.key, quota, changed, guarded)
-            or (total <= ceiling + quota and holding.takes_back(header))
+            or (takes_back and total <= holding.ceiling_bytes(given) + given)
             or ((_tidies(header) or not (added_chunks or is_cut)) and self._overdraw(owner.key, growth, cost, state))
         ):
             raise Refusal(Reason.HISTORY_FULL, "the owner's files and held versions would pass one and a half quotas")
