@@ -42,6 +42,7 @@ from tests.operations.test_cooperative import Member
                 "shared_above",
                 "way_to_holder",
                 "cap_for_people",
+                "directory_after",
                 "has_fresh_keys",
                 "heir_of",
                 "row",

@@ -2,8 +2,10 @@
 
 import json
 import os
+from contextlib import closing
 
 from tests.live_grid import tenfold
+from tests.mount.test_webdav import Dav
 from tests.operations.test_cooperative import Member, coop, publish
 from tests.sharing.conftest import share
 
@@ -49,9 +51,11 @@ def test_a_full_quota_does_not_block_a_removal(member):
     olga("put", "-", "home:team/film", stdin=(film := os.urandom(3_700_000)))
     share(olga, "home:team", ann)
     share(olga, "home:team", bob)
+    olga("share", "add", "home:team", "cy")
     kept = bob("cap", "read", "team:film").text
     olga("put", "-", "home:more", stdin=bytes(film[:400_000]), code=4)
     olga("share", "remove", "home:team", bob.name)
+    olga("share", "remove", "home:team", "cy")
     bob("get", kept, code=3)
     assert ann("get", "team:film").stdout == film
     olga("put", "-", "home:more", stdin=bytes(film[:400_000]), code=4)
@@ -79,3 +83,17 @@ def test_taking_caps_back_from_a_thief_ends_given_codes_and_names_accepted_ones(
     olga("rekey", new_key, "--unshare")
     assert share(olga, "home:olgas", ann) != code
     assert ann("get", "olgas:ledger").text == "olga"
+
+
+def test_webdav_follows(member, port):
+    olga, ann = member("olga"), member("ann")
+    olga("mkdir", "home:team")
+    olga("put", "-", "home:team/ledger", stdin=b"olga")
+    share(olga, "home:team", ann, "--write")
+    with closing(Dav(ann.home, "team:", port)) as dav:
+        for name, probe in ("bob", lambda: dav.names() == ["/", "/ledger"]), ("cy", lambda: dav("GET", "ledger").body):
+            olga("share", "add", "home:team", name)
+            olga("share", "remove", "home:team", name)
+            assert probe()
+        assert dav("PUT", "ledger", b"ann").status == 204
+    assert olga("get", "home:team/ledger").text == "ann"

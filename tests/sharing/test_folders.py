@@ -83,17 +83,19 @@ def test_five_colleagues_keep_editing_while_a_sixth_is_removed(member, folder):
                 grid.open(cap).stat()
 
 
-def test_a_running_folder_follows_a_change_between_reading_and_writing(member, folder):
+@pytest.mark.parametrize(("place", "at"), [("team:", ""), ("home:", "team/")])
+def test_a_running_folder_follows_a_change_between_reading_and_writing(member, folder, place, at):
     olga, ann = member("olga"), member("ann")
     olga("mkdir", "home:team")
     olga("put", "-", "home:team/ledger", stdin=b"olga")
     share(olga, "home:team", ann)
-    (device := folder(ann, "team:")).wait_until_it_has({"ledger": b"olga"})
+    ann("ln", "team:", "home:team")
+    (device := folder(ann, place)).wait_until_it_has({f"{at}ledger": b"olga"})
     olga("share", "add", "home:team", ann.name, "--write")
-    device.write({"notes": b"ann"})
+    device.write({f"{at}notes": b"ann"})
     wait_for(lambda: olga("get", "home:team/notes", code=None).text == "ann", 120, poll_s=1)
     olga("share", "add", "home:team", ann.name)
     olga("put", "-", "home:team/ledger", stdin=b"later")
-    device.write({"unsent": b"ann"})
-    device.wait_until_it_has({"ledger": b"later", "notes": b"ann", "unsent": b"ann"})
+    device.write({f"{at}unsent": b"ann"})
+    device.wait_until_it_has({f"{at}ledger": b"later", f"{at}notes": b"ann", f"{at}unsent": b"ann"})
     olga("get", "home:team/unsent", code=2)

@@ -8,7 +8,7 @@ import pytest
 from tenfold.client.directory.errors import PathError
 from tenfold.client.history.former_keys import FormerKeysError
 from tenfold.client.sharing.receiving import NotSharedError
-from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import BadInputError, DeletedError, OutcomeUnknownError, RefusedError, TenfoldError
 from tests.sharing.office import Member, killed_after
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -253,3 +253,18 @@ async def test_two_devices_remove_two_people_at_once(world):
             await olga.remove("home:team", removed)
     assert not (await ann.opened_by_kept_keys() or await bob.opened_by_kept_keys())
     assert await cy.read("team:sub/ledger") == "team/sub/ledger\n"
+
+
+@simulated()
+async def test_a_link_to_a_share_follows_only_in_a_private_directory(world):
+    olga, ann, bob = await office(world)
+    await ann.set_up("private/x", "for-bob/x")
+    await ann.share("home:for-bob", bob)
+    for holder in "private", "for-bob":
+        await ann(lambda grid, holder=holder: grid.path(f"home:{holder}/team").link(grid.path("team:")))
+    await olga.remove("home:team", bob)
+    await ann.append("home:private/team/ledger", "ann")
+    assert await olga.read("home:team/ledger") == "team/ledger\nann"
+    assert isinstance(await outcome(ann.read("home:for-bob/team/ledger")), DeletedError)
+    await bob.keep_keys()
+    assert await bob.opened_by_kept_keys() == {("for-bob/x\n", False)}

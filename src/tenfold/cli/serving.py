@@ -76,8 +76,8 @@ async def _webdav(arguments: argparse.Namespace) -> None:
     with connect_blocking(arguments.home) as grid:
         path = arguments.password_file or arguments.home / PASSWORD_FILE
         password = read_password(path, make=not arguments.password_file)
-        cap = grid.thread.run(grid.path(arguments.place).twin.own_cap)
-        await serve(grid, cap, arguments.listen, password, arguments.certificate, run_in_foreground(), announce)
+        place = grid.path(arguments.place)
+        await serve(grid, place, arguments.listen, password, arguments.certificate, run_in_foreground(), announce)
 
 
 def run_in_foreground() -> asyncio.Event:

@@ -24,13 +24,16 @@ from tenfold.client.directory.errors import (
     ReplacedError,
 )
 from tenfold.client.directory.hints.guesses import Guesses
+from tenfold.client.directory.links import to_shares
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.renames.origin import OpenedName
 from tenfold.client.directory.renames.pointers import lasting_cap
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.unshare import ancestry
 from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError, vouched
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
 
 
 class Places(Session, Protocol):
@@ -155,6 +158,8 @@ class Location:
                 holder = self.directory_of(trail[-1], depth)
                 if not (entry := await look_up(holder, name)):
                     break
+                if entry.grant and not entry.counted and isinstance(self.root, str):
+                    entry = await to_shares.led_on(grid.aliases, self.root, trail, entry)
                 if entry.cap and entry.cap.directory:
                     known.put(holder.cap, name, entry.cap)
                 trail.append(entry)
@@ -296,6 +301,14 @@ class Location:
             now = await replace(self, pins=()).row()
             if old.mark in now.was and now.cap:
                 return await lasting_cap(self.grid, now) or now.cap
+        return None
+
+    async def directory_after(self, old: Cap) -> Cap | None:
+        """The same for a program that keeps a directory's cap, however often that has moved since."""
+        with suppress(NotFoundError, PathError):
+            if (cap := (await self.entry()).cap) and cap.directory and cap != old:
+                section = (await self.grid.file(cap).own_header()).section(Tag.ANCESTORS)
+                return cap if ancestry.descends(section, cap, old.index) else None
         return None
 
     async def has_fresh_keys(self) -> bool:

@@ -7,20 +7,20 @@ on every device, with no message. It also keeps the last cap, for older releases
 import logging
 import re
 from contextlib import suppress
-from functools import partial
 from itertools import count
 from typing import NamedTuple
 
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.links.to_shares import replace_unless_changed
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.sharing.records import Accepted, Grant, Granted, Record, accepted_of
-from tenfold.errors import BadInputError, BygoneError, DeletedError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, BygoneError, DeletedError, RefusedError, UnavailableError
 from tenfold.format.authors import UNKNOWN, credit_in
 from tenfold.format.caps import Cap, ReadCap, parse_cap
 from tenfold.format.deed import owner_of
@@ -113,11 +113,7 @@ class Receiving:
             return alias
         if (now := await current_cap(self._session, share)) == alias.cap:
             return alias
-        followed = _leading_to(alias, now)
-        with suppress(TenfoldError):  # The next use reads the grant too.
-            await self._aliases.directory.edit(
-                partial(Rows.swap, key=name, change=lambda row: followed if row == alias else row)
-            )
+        await replace_unless_changed(self._aliases.directory, alias, followed := alias.leading_to(now))
         return followed
 
     async def read(self, cap: ReadCap) -> Offer:
@@ -148,7 +144,7 @@ class Receiving:
                 if old and old.grant == tag:
                     return
                 if old and (old.grant in ended or (old.cap == cap and not (old.grant or old.token or old.own_use))):
-                    return await rows.set(name, _leading_to(old, cap).but(grant=tag))
+                    return await rows.set(name, old.leading_to(cap).but(grant=tag))
                 if not old and name != HOME:
                     return await rows.set(name, Entry.for_cap(name, cap).but(grant=tag))
 
@@ -171,11 +167,6 @@ class Receiving:
                 if offer.tag(share) == alias.grant:
                     return share
         raise NotSharedError(alias.name)
-
-
-def _leading_to(alias: Entry, cap: Cap) -> Entry:
-    is_same_file = alias.cap and alias.cap.index == cap.index
-    return Entry.for_cap(alias.name, cap).but(grant=alias.grant, was=alias.was if is_same_file else alias.lineage)
 
 
 def _alias_for(name: str, number: int) -> str:

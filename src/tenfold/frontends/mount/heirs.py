@@ -8,10 +8,8 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.unshare import ancestry
 from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format.caps import Cap
-from tenfold.format.sections import Tag
 from tenfold.frontends.mount.node import Node
 
 T = TypeVar("T")
@@ -36,18 +34,16 @@ class Heirs:
     async def follow(self, folder: Node) -> bool:
         """Gives a directory's node its fresh key, if it has one."""
         old = folder.entry
-        with suppress(NotFoundError, PathError):
-            if folder.parent:
+        if folder.parent:
+            with suppress(NotFoundError, PathError):
                 if (entry := await self._named(folder)) and folder.entry is old:
                     folder.take_fresh_key(entry)
-            elif (cap := (await self._place.entry()).cap) and cap.directory and cap != old.cap:
-                section = (await self._grid.file(cap).own_header()).section(Tag.ANCESTORS)
-                if folder.entry is old and ancestry.descends(section, cap, folder.cap.index):
-                    folder.move_to(Entry.for_cap("", cap))
+        elif (cap := await self._place.directory_after(folder.cap)) and folder.entry is old:
+            folder.move_to(Entry.for_cap("", cap))
         return folder.cap != old.cap
 
     async def of_file(self, node: Node) -> Cap | None:
-        with suppress(NotFoundError):
+        with suppress(NotFoundError, PathError):
             if (entry := await self._named(node)) and node.entry.mark in entry.was:
                 return entry.cap
         return None
@@ -55,4 +51,6 @@ class Heirs:
     async def _named(self, node: Node) -> Entry | None:
         if not (parent := node.parent):
             return None
+        if node.entry.grant:  # A link to a share follows only as a path passes it.
+            return await (self._place / "/".join([one.entry.name for one in node.upwards()][-2::-1])).find()
         return await self.following(parent, lambda: self._grid.directory(parent.cap).get(node.entry.name))

@@ -92,9 +92,8 @@ async def sync(
                 await _bind(folder, grid, trail[-1])
                 on_ready()
                 has_run, is_damaged = True, False
-                await until_one_ends(
-                    Engine(grid, place, trail, folder, on_progress).forever(), _watch_rights(place, trail[0])
-                )
+                engine = Engine(grid, place, trail, folder, on_progress)
+                await until_one_ends(engine.forever(), _watch_rights(engine, place, trail[0]))
         except PausedError:  # Steps may be cut off at any moment, so a pause just ends the engine.
             continue
         except DeletedError:
@@ -119,10 +118,12 @@ async def sync(
             await asyncio.sleep(LOOK_S)
 
 
-async def _watch_rights(place: GridPath, root: Cap) -> None:
+async def _watch_rights(engine: Engine, place: GridPath, root: Cap) -> None:
     """A reader who becomes a writer keeps the same directory, so only the grant tells."""
     while True:
         await asyncio.sleep(RIGHTS_S)
+        links = engine.remote.tree.directories.items()
+        await engine.remote.follow_grants(at for at, link in links if not isinstance(link.cap, WriteCap))
         with suppress(TenfoldError):
             is_reader = isinstance(place.root, str) and not isinstance(root, WriteCap)
             if is_reader and isinstance(await place.grid.aliases.get(str(place.root)), WriteCap):

@@ -13,7 +13,7 @@ from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.location import Info
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.reader import SMALL_FILE_BYTES
-from tenfold.errors import TenfoldError
+from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 
 REMEMBERED = 10_000
@@ -24,24 +24,31 @@ Names = tuple[str, ...]
 class Lookup:
     """For use on the connection's loop."""
 
-    def __init__(self, grid: Grid, root: Cap) -> None:
+    def __init__(self, grid: Grid, root: Cap, place: GridPath) -> None:
         self._grid = grid
-        self._root = root
+        self.root, self._place = root, place
         self._caps: dict[Names, Cap] = {}
 
     async def trail(self, names: Names) -> list[Entry]:
         """The entries from the root on, as far as they exist."""
         try:
-            trail = await GridPath(self._grid, self._root, names).known_trail()
+            trail = await GridPath(self._grid, root := self.root, names).known_trail()
+            if not names:
+                await self._grid.file(root).stat()
         except NotDirectoryError:
             return await self.trail(names[:-1])
+        except DeletedError:  # Someone may have been removed from the share.
+            self.root = await self._place.directory_after(root) or self.root
+            if self.root == root:
+                raise
+            return await self.trail(names)
         if len(trail) > len(names) and trail[-1].cap:
             self.remember(names, trail[-1].cap)
         return trail
 
     async def trail_to_edit(self, names: Names) -> list[Entry]:
         """The file is claimed meanwhile."""
-        await GridPath(self._grid, self._root, names).expect_edit(0, SMALL_FILE_BYTES)
+        await GridPath(self._grid, self.root, names).expect_edit(0, SMALL_FILE_BYTES)
         return await self.trail(names)
 
     async def described_trail(self, names: Names) -> tuple[list[Entry], Info | None]:

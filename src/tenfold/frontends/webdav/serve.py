@@ -16,7 +16,7 @@ from wsgidav.http_authenticator import HTTPAuthenticator
 from wsgidav.request_resolver import RequestResolver
 from wsgidav.wsgidav_app import WsgiDAVApp
 
-from tenfold.client.api.blocking import Grid
+from tenfold.client.api.blocking import Grid, GridPath
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.config.private import locked, write_private
@@ -47,7 +47,7 @@ def read_password(path: Path, *, make: bool) -> str:
 
 async def serve(
     grid: Grid,
-    cap: Cap,
+    place: GridPath,
     address: str,
     password: str,
     certificate: Path | None,
@@ -61,11 +61,11 @@ async def serve(
     host, port = split_address(address)
     if not (certificate or is_loopback(host)):
         raise BadInputError(f"on {host} the password and the files would travel unencrypted; add --certificate")
-    if not cap.directory:
+    if not (cap := grid.thread.run(place.twin.own_cap)).directory:
         raise NotDirectoryError("only a directory can be served; 'tenfold ln' gives a file a name in one")
     cap.read_cap()
     grid.open(cap).stat()
-    server = Listener((host, port), Gate(_application(grid, cap, password)), certificate)
+    server = Listener((host, port), Gate(_application(grid, cap, password, place)), certificate)
     try:
         server.prepare()
     except OSError as error:
@@ -87,7 +87,7 @@ class _Pages(WsgiDavDirBrowser):  # type: ignore[misc]
         return (super().__call__ if reading else self.next_app)(environ, start_response)
 
 
-def _application(grid: Grid, cap: Cap, password: str) -> object:
+def _application(grid: Grid, cap: Cap, password: str, place: GridPath | None = None) -> object:
     logging.getLogger("wsgidav").setLevel(logging.CRITICAL)  # It would log a password that was typed as the user name.
     _dir_browser.ASSET_SHARE = wsgidav_app.ASSET_SHARE = _ASSETS
     schemes = {"accept_basic": True, "accept_digest": False, "default_to_digest": False}
@@ -95,7 +95,7 @@ def _application(grid: Grid, cap: Cap, password: str) -> object:
     return WsgiDAVApp(
         {
             PASSWORD: password,
-            "provider_mapping": {"/": Provider(grid, cap)},
+            "provider_mapping": {"/": Provider(grid, cap, place)},
             "middleware_stack": [ErrorPrinter, HTTPAuthenticator, _Pages, RequestResolver],
             "http_authenticator": {"domain_controller": Password, **schemes},
             "dir_browser": dict.fromkeys(extras, False),

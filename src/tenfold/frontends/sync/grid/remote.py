@@ -400,6 +400,7 @@ class RemoteTree:
                 await self.check_link_not_removed(cap, file.latest.header)
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
+                await self.follow_grants(tree.paths_of(identity))
                 self._note_deleted(cap)
             self.failures[identity], self._outdated = error, True
             self._changed.add(identity)
@@ -445,6 +446,15 @@ class RemoteTree:
             is_trashed or await has_moved_out(file, header.section(Tag.MOVED_OUT), self.grid.file)
         ):
             raise RemovedError
+
+    async def follow_grants(self, paths: Iterable[str]) -> None:
+        """A link to what is shared by name takes that share's fresh keys, or new rights, only as a path passes it."""
+        for path in list(paths):
+            if (link := self.tree.directories.get(path) or self.entries.get(path)) and link.grant:
+                with suppress(TenfoldError):
+                    if (await (self._place / path).entry()).cap != link.cap:
+                        self.suspect(self.nodes[parent_of(path)].identity)
+                        self.wake()
 
     def _note_deleted(self, cap: Cap) -> None:
         """Only its directory can say what has become of it."""
