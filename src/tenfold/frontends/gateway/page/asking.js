@@ -26,7 +26,8 @@ export async function ask(gateway, verb, request, patient) {
   for (const pause of [...(patient ? PAUSES_MS : []), null]) {
     let status = 0, body;
     try {
-      const reply = await fetch(`${gateway}1/${verb}`, { method: "POST", body: JSON.stringify(request) });
+      // Without `cache`, Firefox keeps every reply in memory, whatever its headers say.
+      const reply = await fetch(`${gateway}1/${verb}`, { method: "POST", cache: "no-store", body: JSON.stringify(request) });
       body = await bodyOf(reply);
       status = reply.status;
     } catch (error) {
