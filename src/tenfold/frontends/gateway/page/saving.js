@@ -1,7 +1,7 @@
 // Handing a file to the browser's downloads. A small one is checked whole first, and a large one is streamed.
 import { Refusal } from "./format.js";
 
-const SMALL = 16 << 20, KEEP_ALIVE_MS = 5000, KEEP_BLOB_MS = 60000;
+const SMALL = 16 << 20, TICK_MS = 5000, SILENT_TICKS = 12, KEEP_BLOB_MS = 60000;
 
 export async function collected(parts) {
   const blobs = [];
@@ -17,24 +17,31 @@ export function saveBlob(name, blob) {
 
 function streamed(worker, name, size, parts) {
   const { port1: port, port2 } = new MessageChannel(), frame = Object.assign(document.createElement("iframe"), { hidden: true });
-  const alive = setInterval(() => worker.postMessage(null), KEEP_ALIVE_MS), fail = () => port.postMessage({ failed: true });
+  const fail = () => port.postMessage({ failed: true });
+  let timer, silentTicks = 0;
   addEventListener("pagehide", fail);
   return new Promise((resolve, reject) => {
-    port.onmessage = async ({ data: { address, wants } }) => {
-      if (address) return document.body.append(Object.assign(frame, { src: address }));
-      if (wants === "stop") return reject(new Refusal("The download was cancelled."));
+    const stopped = () => reject(new Refusal("The download was stopped."));
+    timer = setInterval(() => ++silentTicks > SILENT_TICKS && stopped(), TICK_MS);
+    port.onmessage = async ({ data: { wants, address } }) => {
+      silentTicks = 0;
+      if (wants === "frame") return document.body.append(Object.assign(frame, { src: address }));
+      if (wants === "sign") return worker.postMessage(address);
+      if (wants === "stop") return stopped();
       try {
         const { done, value: bytes } = await parts.next();
         port.postMessage({ bytes }, done ? [] : [bytes.buffer]);
         if (done) resolve();
       } catch (error) {
-        fail();
         reject(error);
       }
     };
     worker.postMessage({ name, size }, [port2]);
+  }).catch((error) => {
+    fail(); // Firefox goes on listing it as under way.
+    throw error instanceof Refusal ? new Refusal(`${error.message} Cancel or delete the unfinished download.`) : error;
   }).finally(() => {
-    clearInterval(alive);
+    clearInterval(timer);
     removeEventListener("pagehide", fail);
   });
 }
