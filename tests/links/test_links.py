@@ -1,6 +1,7 @@
 """The member's side: what a link stores, lists and frees."""
 
 import json
+import time
 from unittest import mock
 
 import pytest
@@ -39,11 +40,14 @@ def test_a_copy_has_keys_of_its_own_and_is_freed_with_its_link(grid, member, top
     assert address.partition("ln-")[2].encode() not in grid.cli("link", "revoke", address, code=2).stderr
 
 
-def test_an_expired_link_is_freed_by_the_next_listing(member, top):
+def test_an_expired_link_is_freed_by_the_next_listing_and_by_the_servers_date(member, top):
     (top / "f").put(b"f")
     link = member.links.create(top / "f", days=1)
     (copy,) = files_of(member, link.address).values()
-    with mock.patch("tenfold.client.weblinks.links.Links._now_s", lambda _: int(link.expires.timestamp())):
+    expires_us = int(link.expires.timestamp()) * 10**6
+    with mock.patch.object(member.twin.peers.host, "wall_us", lambda: expires_us):
+        assert link in member.links.all()
+    with mock.patch.object(member.twin.servers_clock, "now_us", mock.AsyncMock(return_value=expires_us)):
         assert link not in member.links.all()
     with pytest.raises(DeletedError):
         copy.read()
@@ -95,6 +99,16 @@ def test_bad_terms_make_no_link(member, top, options):
     with pytest.raises(BadInputError):
         member.links.create(top, **options)
     assert str(top) not in [link.path for link in member.links.all()]
+
+
+def test_a_copy_counts_toward_the_quota_and_one_that_does_not_fit_leaves_nothing(grid):
+    full = Member(grid, f"full{time.time_ns()}", "5 MB")
+    full("put", "-", "home:f", stdin=b"x" * 2_000_000)
+    address = full("link", "create", "home:f").text
+    assert b"quota" in full("link", "create", "home:f", code=4).stderr
+    assert [row["address"] for row in json.loads(full("link", "list", "--json").text)] == [address]
+    full("link", "revoke", address)
+    assert json.loads(full("usage", "--json").text)["used_bytes"] < 2_200_000
 
 
 def test_the_keeper_names_the_gateway_and_taking_caps_back_ends_links(make_grid):

@@ -94,3 +94,25 @@ def test_a_links_code_and_record(run):
     assert (record.expires_s, record.most_bytes) == (LINK["expires"], LINK["bytes"])
     assert [file.path for file in record.manifest(parsed.key).files] == ["d/é"] and record.indexes == {CAP.index}
     assert Record.of(record.manifest(parsed.key), *record[:2], parsed.key, record.sealed[:12]).pack() == raw
+
+
+@pytest.mark.parametrize("answers", [True, False])
+def test_outside_chromium_a_download_fails_if_its_page_falls_silent(run, answers):
+    """Firefox would end the worker, and pass what it has for the whole file. Its surroundings are mocks here."""
+    code = """const [source, answers] = given, on = {}, ticks = [];
+        const scope = { navigator: {}, registration: { scope: "" }, setInterval: (tick) => ticks.push(tick) };
+        scope.addEventListener = (kind, listener) => (on[kind] = listener);
+        new Function(...Object.keys(scope), source)(...Object.values(scope));
+        const send = (data, ...ports) => on.message({ data, ports, waitUntil() {} });
+        let reply;
+        const port = { postMessage({ wants, address }) {
+            if (wants === "frame") on.fetch({ request: { url: address }, respondWith: (given) => (reply = given) });
+            if (wants === "sign" && answers) send(address);
+        } };
+        send({ name: "f", size: 0 }, port);
+        await new Promise((resolve) => setTimeout(resolve));
+        for (let tick = 0; tick < 6; tick++) ticks[0]();
+        if (answers) port.onmessage({ data: {} });
+        const waiting = new Promise((resolve) => setTimeout(resolve, 20000, "waiting"));
+        return await Promise.race([reply.blob().then(() => "saved", () => "failed"), waiting]);"""
+    assert run(code, [page_files(ORIGIN)["saver.js"].decode(), answers]) == ("saved" if answers else "failed")

@@ -22,7 +22,15 @@ from tenfold.client.weblinks.renewing import Renewing
 from tenfold.client.write.draft import Draft
 from tenfold.config.gateway import sites_in
 from tenfold.config.units import LARGEST, show_size
-from tenfold.errors import BadInputError, ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    DeletedError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
@@ -91,14 +99,14 @@ class Links:
             log.warning("the link allows %s of downloads, but has %s", show_size(most_bytes), show_size(total_bytes))
         secret, lasts_s = member.peers.host.random.randbytes(KEY_BYTES), max(1, round(days * _DAY_S))
         name = place.name or (place.root if isinstance(place.root, str) else "files" if cap.directory else "file")
-        row = Row(secret, str(place), name, cap.directory, self._now_s() + lasts_s + _DAY_S, most_bytes, follow)
+        row = Row(secret, str(place), name, cap.directory, await self._now_s() + lasts_s + _DAY_S, most_bytes, follow)
         row = replace(row, copies=0 if follow else len(files))
         await self._free_expired(await self._register.rows())
         try:
             with preparing():
                 await self._register.change(lambda rows: [*rows, row])
                 ready, listed = await (self._follow(place, row) if follow else self._copy(files, row))
-                ready = replace(ready, expires_s=self._now_s() + lasts_s, is_ready=True)
+                ready = replace(ready, expires_s=await self._now_s() + lasts_s, is_ready=True)
                 record = self._record(ready, Manifest(row.name, cap.directory, listed))
                 await member.file(row.record).create(record, None, new_key=True, shared=True, history=False)
                 await self._register.change(partial(_finished, ready))
@@ -113,7 +121,8 @@ class Links:
 
     async def listed(self) -> list[Link]:
         """As `all`, but it changes nothing."""
-        return [self._link(row) for row in await self._register.rows() if row.expires_s > self._now_s()]
+        expired = await self._expired(rows := await self._register.rows())
+        return [self._link(row) for row in rows if row not in expired]
 
     async def get(self, link: str) -> Link:
         """By its address or its id."""
@@ -194,9 +203,14 @@ class Links:
             with suppress(ConflictError, DeletedError):
                 await file.replace(self._record(row, replace(old, files=files)), if_version=version.stat.version)
 
+    async def _expired(self, rows: list[Row]) -> list[Row]:
+        with suppress(UnavailableError):
+            now_s = await self._now_s() if rows else 0
+            return [row for row in rows if row.expires_s <= now_s]
+        return []
+
     async def _free_expired(self, rows: list[Row]) -> list[Row]:
-        expired = [row for row in rows if row.expires_s <= self._now_s()]
-        for row in expired:
+        for row in (expired := await self._expired(rows)):
             await _or_warn(partial(self._end, row), f"the expired link to {row.path} is not freed yet")
         return [row for row in rows if row not in expired]
 
@@ -225,8 +239,9 @@ class Links:
             _id(row), address, row.path, row.name, row.is_folder, row.follows, expires, row.most_bytes, row.is_ready
         )
 
-    def _now_s(self) -> int:
-        return self._member.peers.host.wall_us() // 10**6
+    async def _now_s(self) -> int:
+        """By the servers, so that one device's wrong date frees no link."""
+        return await self._member.servers_clock.now_us(self._register.cap.index) // 10**6
 
 
 def _id(row: Row) -> str:

@@ -53,18 +53,18 @@ class Register:
     def __init__(self, session: Session, secret: bytes) -> None:
         if not secret:
             raise BadInputError("this device has no secret, so it cannot keep links")
-        self._session, self._cap = session, WriteCap(tagged_hash("links", secret)).without_history()
+        self._session, self.cap = session, WriteCap(tagged_hash("links", secret)).without_history()
 
     async def rows(self) -> list[Row]:
         with suppress(NotFoundError), vouched():
-            return _decoded(await self._session.file(self._cap).read())
+            return _decoded(await self._session.file(self.cap).read())
         return []
 
     async def change(self, function: Callable[[list[Row]], list[Row]]) -> None:
         def changed(raw: bytes) -> bytes:
             return _FORMAT + msgspec.msgpack.encode(function(_decoded(raw)))
 
-        file = self._session.file(self._cap)
+        file = self._session.file(self.cap)
         try:
             await file.update(changed)
         except NotFoundError:
