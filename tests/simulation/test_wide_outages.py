@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.membership.outages import LONGEST_S, TURNS_S, Outage
+from tenfold.protocol.membership.outages import BACKLOG_S, LONGEST_S, TURNS_S, Outage
 from tenfold.protocol.wire.group_messages import Endorse
 from tests.simulation.world import simulated
 
@@ -55,10 +55,34 @@ def test_a_server_that_returns_again_and_again_prolongs_the_wait_only_so_far():
     outage = Outage()
     for now in range(200):
         outage.note_wide(now)
-        outage.note_return(now)
+        outage.note_return(b"liar", now)
         assert bool(outage.wait_s(7, now, is_late=False)) == (now < LONGEST_S)
 
 
 def test_returns_alone_make_no_group_wait():
-    (outage := Outage()).note_return(5.0)
+    (outage := Outage()).note_return(b"one", 5.0)
     assert not outage.wait_s(7, 5.0, is_late=True)
+
+
+def test_only_the_return_of_many_servers_puts_repair_off_and_not_for_long():
+    outage = Outage()
+    for number in range(30):
+        outage.note_return(bytes([number % 9]), number / 10)
+    assert not outage.has_backlog(3.0)
+    outage.note_return(b"tenth", 3.0)
+    assert outage.has_backlog(4.0) and not outage.has_backlog(3.0 + BACKLOG_S)
+
+
+@simulated()
+async def test_earlier_versions_are_put_away_only_after_the_backlog(world):
+    file = await world.device().create(b"first")
+    await file.replace(b"second")
+    await asyncio.sleep(40)
+    server = world.servers[0].server
+    server.membership.budget.follows_outage = lambda: True
+    for _ in range(8):
+        await file.replace(b"again")
+        await asyncio.sleep(5)
+    assert not server.store.archive.card(file.cap.index) and world.servers[1].server.store.archive.card(file.cap.index)
+    await asyncio.sleep(45)
+    assert server.store.archive.card(file.cap.index)

@@ -8,6 +8,7 @@ route has failed, and they will most likely be back before that work is done.
 2. Each group then waits for its turn, and goes on waiting while servers are coming back.
 3. After that, only slots that block saves are filled, as when the server is late (`replacing.py`).
 4. A server that has just restarted may have been part of such an outage. It waits as if that had begun a while ago.
+5. Repair and history are put off meanwhile, and until the saves that have waited are done.
 """
 
 import math
@@ -29,6 +30,8 @@ LONGEST_S = 25.0
 """Unless the server is late. A save waits for 30 s."""
 RETURN_S = 4.0
 """Servers are coming back if one has done so within this time."""
+BACKLOG_S = 15.0
+"""How long the saves that have waited go first, once many servers have come back within as long."""
 _OVER_S = 30.0
 _GOLDEN = 0.618034
 
@@ -44,15 +47,18 @@ def may_be_wide(silence: Silence) -> bool:
     return silent > len(silence.ticks) / 5
 
 
-def shows_restart(before: View, after: View) -> bool:
-    return any(old.tenure == new.tenure and old.run < new.run for old, new in zip(before.bids, after.bids, strict=True))
+def restarted(before: View, after: View) -> list[bytes]:
+    """The holders that have begun a new run, and not their first."""
+    pairs = zip(before.bids, after.bids, strict=True)
+    return [new.tenure.server for old, new in pairs if old.tenure == new.tenure and max(old.run, 1) < new.run]
 
 
 class Outage:
     """One server's, for all its groups."""
 
     def __init__(self) -> None:
-        self._began_at = self._wide_at = self._returned_at = -math.inf
+        self._began_at = self._wide_at = self._returned_at = self._backlog_until = -math.inf
+        self._returns: dict[bytes, float] = {}
 
     def note_wide(self, now: float, lasted_s: float = 0.0) -> None:
         if not (self.is_wide(now) or now < self._began_at + LONGEST_S):
@@ -62,8 +68,14 @@ class Outage:
     def note_restart(self, now: float) -> None:
         self._began_at, self._returned_at = now - TURNS_S[0], now
 
-    def note_return(self, now: float) -> None:
-        self._returned_at = now
+    def note_return(self, key: bytes, now: float) -> None:
+        self._returned_at = self._returns[key] = now
+        self._returns = {one: at for one, at in self._returns.items() if now < at + BACKLOG_S}
+        if len(self._returns) >= wide_from(0):
+            self._backlog_until = now + BACKLOG_S
+
+    def has_backlog(self, now: float) -> bool:
+        return self.is_wide(now) or now < self._backlog_until
 
     def is_wide(self, now: float) -> bool:
         return now < self._wide_at + _OVER_S

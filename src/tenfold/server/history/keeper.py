@@ -35,7 +35,7 @@ _BATCH_S = 10.0
 
 class Keeper:
     def __init__(self, shares: Shares, membership: Membership, space: Space, on_gap: Callable[[bytes], object]) -> None:
-        self._shares, self._space = shares, space
+        self._shares, self._space, self._budget = shares, space, membership.budget
         self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
         self.holds = Holds(shares, on_gap)
         self.intake = Intake(shares, self.holds, space.ceiling)
@@ -84,7 +84,14 @@ class Keeper:
         holds = self.holds
         return bool(holds.waiting or holds.undecided or holds.stuck or holds.settled or self._archive.size)
 
+    @property
+    def _is_put_off(self) -> bool:
+        """Settling costs more than the save did, and a version is as safe in its file's row."""
+        return len(self.holds.waiting) <= HURRIED_FILES and self._budget.is_storm()
+
     def _due(self, within_s: float) -> list[bytes]:
+        if self._is_put_off:
+            return list(self.holds.hurried)
         until = math.inf if len(self.holds.waiting) > HURRIED_FILES else self._host.now() + within_s
         due = takewhile(lambda index: self.holds.waiting[index] <= until, islice(self.holds.waiting, _BATCH_FILES))
         return list(self.holds.hurried | dict.fromkeys(due))
@@ -93,6 +100,8 @@ class Keeper:
         owners, had_bytes = dict[bytes, None](), self._store.free_bytes
         for index in self._due(_BATCH_S):
             is_hurried = index in self.holds.hurried
+            if not is_hurried and self._is_put_off:
+                continue
             self.holds.hurried.pop(index, None)
             del self.holds.waiting[index]
             if self._archive.is_changing(index) and not is_hurried:  # Repair may take long, and others must not wait.

@@ -24,6 +24,7 @@ class Census:
         self._local, self._held = local, held
         self._task: asyncio.Task[None] | None = None
         self._fresh_until = -math.inf
+        local.budget.follows_outage = lambda: self.outage.has_backlog(local.host.now())
 
     @property
     def is_worthwhile(self) -> bool:
@@ -34,6 +35,10 @@ class Census:
         found = {key: seat.group for seat in self._held() for key in seat.view.everyone}
         local = self._local
         return {key: group for key, group in found.items() if key != local.key and key not in local.book.roster.barred}
+
+    def note_return(self, key: bytes) -> None:
+        if self.is_worthwhile:
+            self.outage.note_return(key, self._local.host.now())
 
     def wait_s(self, prefix: int) -> float:
         return self.outage.wait_s(prefix, self._local.host.now(), is_late=self._local.is_late)
