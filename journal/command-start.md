@@ -1,6 +1,6 @@
 # Why a small command takes 250 ms, and what would shorten it
 
-The target is 150 ms on loopback. Nothing has been built yet. This entry records the measurement, so that the next attempt starts from it.
+The target is 150 ms on loopback, and is missed. This entry records the measurement, so that the next attempt starts from it.
 
 ## Where the time goes
 
@@ -26,3 +26,10 @@ So the save itself is a seventh of the command. The imports are 603 modules, of 
 | Hand the command to a process that is already running | Down to about 30 ms, predicted | The only option that reaches the target. It needs a resident process, which a device that uses only commands does not have |
 
 The wrong guess was that a few heavy imports were to blame. Even all of the deferrals together would leave about 200 ms.
+
+## A second look
+
+We then listed which modules run any function during `tenfold write home:d/f`. Of the directory and history modules, 90 do not, and they take 13% of the importing time. But they are reached by over 100 imports from 26 modules that do run.
+Moving all of those into functions would gain a tenth of the command, and hide what each module depends on. It was not done.
+
+One trap: with `PYTHONDONTWRITEBYTECODE` set, each edited module is compiled at every start, and looks like a heavy import of 10 ms.

@@ -53,6 +53,11 @@ async def drive(home, options, toggle):
                 await written[turn % FILES].write(places[turn // FILES % PLACES] * CHUNK, random.randbytes(CHUNK))
             elif options.kind == "read":
                 await opened[turn % FILES].read(random.randrange(CHUNKS) * CHUNK, CHUNK)
+            elif options.kind in ("poll", "opening"):
+                known = reader.peers.groups.known(written[0].cap.index)
+                for key in known.view.servers if options.kind == "opening" else ():
+                    reader.peers.link(key).reset()
+                await asyncio.gather(*(reader.peers.ask(key, known.request(), 3) for key in known.view.servers))
 
         for turn in range(2 * FILES * PLACES):
             await operate(turn)
@@ -86,7 +91,9 @@ def show(stats, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("side", choices=("device", "server"))
-    parser.add_argument("kind", choices=("save", "read", "idle"), help="idle has 33 empty turns a second")
+    parser.add_argument(
+        "kind", choices=("save", "read", "poll", "opening", "idle"), help="idle has 33 empty turns a second"
+    )
     parser.add_argument("--count", type=int, default=300)
     parser.add_argument("--settle", type=float, default=3)
     parser.add_argument("--top", type=int, default=60)

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from tenfold.net import packets
-from tenfold.net.channel import KEPT_S
+from tenfold.net.channel import KEPT_S, LONG_IDLE_S, LONG_KEPT_S
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused
 from tests.net.wire import reply_to, request, wired
@@ -284,6 +284,31 @@ async def test_a_server_frees_the_session_of_a_caller_that_has_vanished(wire):
     assert not server.closed
     await asyncio.sleep(30)
     assert server.closed == 1
+
+
+@wired()
+async def test_a_session_of_datagrams_outlasts_minutes_of_silence_and_is_then_freed(wire):
+    (link,), (server,) = wire.device(), wire.servers
+    for _ in range(3):
+        assert await ask(wire, link) < 0.06
+        await asyncio.sleep(LONG_IDLE_S - 20)
+    assert wire.sent["sessions"] == 1
+    wire.udp = wire.tcp = False
+    await asyncio.sleep(LONG_KEPT_S - LONG_IDLE_S + 30)
+    assert server.closed == 1 and not link.connected
+
+
+@wired()
+async def test_a_resting_session_that_has_made_way_costs_its_caller_one_round_trip(wire):
+    (link,), (server,) = wire.device(), wire.servers
+    with mock.patch("tenfold.net.listener.MAX_RESTING", 1):
+        await ask(wire, link)
+        await asyncio.sleep(10)
+        await ask(wire, other := wire.device()[0])
+        await asyncio.sleep(2 * KEPT_S)
+        assert server.closed == 1
+        assert await ask(wire, other) < 0.06 < await ask(wire, link) < 0.12
+    assert (len(server.served), wire.sent["sessions"]) == (4, 3)
 
 
 @wired()
