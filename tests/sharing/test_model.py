@@ -82,8 +82,8 @@ class Run:
         stays = {*NAMES} - {name for name, _, _ in changes}
         racing = [asyncio.ensure_future(self.race(name, stop, must_succeed=name in stays)) for name in NAMES]
         for change in changes:
-            if not self.table.is_refused(*change) and self.random.random() < 0.6:
-                await killed_after(self.random.choice(self.owners), self.command(*change), self.random.uniform(0, 1.5))
+            while not self.table.is_refused(*change) and self.random.random() < 0.6:
+                await killed_after(self.random.choice(self.owners), self.command(*change), self.random.uniform(0, 0.5))
         for change in reversed(changes):
             await self.finish(*change)
         stop.set()

@@ -268,3 +268,17 @@ async def test_a_link_to_a_share_follows_only_in_a_private_directory(world):
     assert isinstance(await outcome(ann.read("home:for-bob/team/ledger")), DeletedError)
     await bob.keep_keys()
     assert await bob.opened_by_kept_keys() == {("for-bob/x\n", False)}
+
+
+@simulated()
+async def test_the_last_persons_removal_is_not_forgotten_however_often_it_fails(world):
+    olga, bob = await Member(world, "olga").set_up("team/ledger"), await Member(world, "bob").set_up()
+    await olga.share("home:team", bob, write=True)
+    await bob(lambda grid: grid.path("home:mine").link(grid.path("team:ledger")))
+    for _ in range(3):
+        assert isinstance(await outcome(olga.remove("home:team", bob)), OutcomeUnknownError)
+        assert [one.unfinished for one in await olga(lambda grid: grid.shares.given())] == [["bob"]]
+    assert await olga.remove("home:team", bob, links="copy")
+    await olga.append("home:team/ledger", "later")
+    assert await bob.read("home:mine") == "team/ledger\n"
+    assert not (await olga.people() or (await olga(lambda grid: grid.path("home:team").entry())).is_shared)

@@ -93,7 +93,8 @@ class Giving:
         book, trail = await self.book.read(), await path.trail()
         name = person_named(book, name)
         _check_not_above(book, trail, name, None, path)
-        if not any(name in (*one.people, *one.stale) for one in rules.shares_of(book, trail[-1].caps)):
+        is_listed = any(name in (*one.people, *one.stale) for one in rules.shares_of(book, trail[-1].caps))
+        if not (is_listed or (await path.row()).is_unsharing):
             await self._check_not_inside(book, trail[-1].write_cap, name, path)
             await self.publish(book, [name])
             return False
@@ -153,8 +154,8 @@ class Giving:
 
     async def _move(self, path: GridPath, links: Choice | None) -> None:
         """Steps 2 and 3."""
-        seen = rules.shares_of(await self.book.read(), (await path.entry()).caps)
-        await path.unshare(links=links, heirs=(heirs := _Heirs(self, rules.limits_of(seen))))
+        seen = rules.shares_of(book := await self.book.read(), (await path.entry()).caps)
+        await path.unshare(links=links, heirs=(heirs := _Heirs(self, book, rules.limits_of(seen))))
         await each({*heirs.fresh.values()}, self._provide_log)
         book = await self.book.change(partial(rules.settle, seen=seen, fresh=heirs.fresh))
         with suppress(TenfoldError):  # This only spares them a look at the old file.
@@ -182,14 +183,17 @@ class Giving:
 class _Heirs:
     """Those who are to follow one move to fresh keys."""
 
-    def __init__(self, giving: Giving, limits: rules.Limits) -> None:
-        self._giving, self._limits = giving, limits
+    def __init__(self, giving: Giving, book: People, limits: rules.Limits) -> None:
+        self._giving, self._book, self._limits = giving, book, limits
         self.fresh: dict[str, Cap] = {}
 
-    async def announce(self, former: Sequence[Cap], new: WriteCap) -> bool:
-        if not rules.shares_of(await self._giving.book.read(), former):
+    async def announce(self, former: Sequence[Cap], new: WriteCap, *, is_given: bool) -> bool:
+        """A row that says `is_given` may have been shared since the list was read. One that does not proves nothing."""
+        if not rules.shares_of(await self._giving.book.read() if is_given else self._book, former):
             return False
-        book = await self._giving.book.change(partial(rules.announce, former=former, new=new, limits=self._limits))
+        book = self._book = await self._giving.book.change(
+            partial(rules.announce, former=former, new=new, limits=self._limits)
+        )
         shares = rules.shares_of(book, [new])
         await self._giving.publish(book, [*self._limits, *(name for share in shares for name in share.people)])
         self.fresh |= {share.id: new for share in shares}

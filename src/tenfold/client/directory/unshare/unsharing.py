@@ -87,6 +87,17 @@ class Name(NamedTuple):
     entry: Entry
 
 
+class OtherNamesError(PathError):
+    def __init__(self, names: list[str], *, may_part: bool) -> None:
+        super().__init__(
+            f"{names[0]!r}{f' and {len(names) - 1} more' * bool(names[1:])} cannot be unshared without the other names"
+            " that 'ln' gave; remove those, also from the trash, or unshare a directory that has them all"
+            + ", or add '--links copy' to part it from them"
+            * may_part
+        )
+        self.paths = names
+
+
 class _NameChangedError(ConflictError):
     pass
 
@@ -94,7 +105,7 @@ class _NameChangedError(ConflictError):
 class Heirs(Protocol):
     """The named people who are to keep their shares. See `sharing/giving.py`."""
 
-    async def announce(self, former: Sequence[Cap], new: WriteCap) -> bool:
+    async def announce(self, former: Sequence[Cap], new: WriteCap, *, is_given: bool) -> bool:
         """The file with these caps is about to be closed. Returns whether anyone has been given the new one."""
 
 
@@ -220,11 +231,7 @@ class Unsharing:
                 if entry.cap in self._refused:
                     raise self._refused[entry.cap]
             if left:
-                raise PathError(
-                    f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
-                    " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
-                    f" them all{', or add --links copy to part it from them' * bool(self._heirs)}"
-                )
+                raise OtherNamesError([entry.name for entry in left], may_part=bool(self._heirs))
             if self._met:
                 moved = self._links.moved
                 await outward_links.see_to(self._session, moved[cap.index], moved.values(), self._choice)
@@ -329,7 +336,7 @@ class Unsharing:
                     await legacy_renames.turn(holder, old)
             former = [*former, *_caps(names)]
             await self._links.expect(former, new)
-            if self._heirs and any(old.is_given for _, old in names) and await self._heirs.announce(former, new):
+            if self._heirs and await self._heirs.announce(former, new, is_given=any(old.is_given for _, old in names)):
                 names = [Name(holder, await holder.edit(partial(_note_given, old))) for holder, old in names]
             with self._session.trash.sparing(entry.write_cap):
                 times = await (
