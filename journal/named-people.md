@@ -36,3 +36,26 @@ and sent 400 MB for 95 MB. Nobody could list who had access.
 
 `tests/sharing/test_model.py` runs random additions, changes, removals, kills and racing appends through the real client on simulated servers, against a table of rights. Each colleague keeps every key that it can reach, also during removals.
 It found one fault: a person who lost an inner share with the outer one stayed listed as unfinished. The test on real servers found that history listed each copy as a version by "unknown".
+
+A test in the browser found a leak that the model had missed, since it killed each removal only once. A share that had lost its last person also lost its row's mark `given` with its first fresh key. A second attempt that failed
+then moved it without telling the list, and a third took the share for ended and reported success. Shares are now matched by the list itself, and the model kills a removal any number of times.
+
+## Bytes on a home line
+
+Ten shares are 3.6 times the data, and a large save avoids that by [stripes](../docs/design.md#large-saves). Those were tuned for the time of one save: short files go directly, and so does whatever an idle line has room for.
+A removal sends eight files at once, which hide each other's waits, so it can afford to wait for coders. In the simulator, with 20 Mbit/s up and volunteers at 5 to 100, these were the bytes sent for each byte of 30 MB, and the seconds:
+
+| Files | Before | Short files as stripes, and an idle line waits | Also 15 s of patience with a coder |
+|---|---|---|---|
+| 1 | 1.36; 35 | 1.20; 35 | |
+| 6 | 1.55; 29 | 1.56; 29 | 1.21; 29 |
+| 20 | 3.76; 53 | 1.60; 35 | 1.28; 33 |
+| 100 | | 2.11; 47 | 1.94; 46 |
+
+Each file's sender judges a coder as if it had no other file's stripes, and so gave up on a third of them too early. Three or four files at a time helped less than patience, and took longer.
+Files under 128 kB still go directly. Three holders that take stripes and never pass them on cost 4.75 times the data, and the removal still ends.
+
+## Who has a document open
+
+Lock files stay unsynced, since a dead one would lock everybody out. A separate small file for each directory would need its own key, freeing and move to fresh keys. So the note is an optional field of the document's entry:
+every folder and the app read that already, and it costs the directory a save at opening, at closing and every five minutes.

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenfold
+from tenfold.frontends.sync.acting.open_notes import document_of
 from tests.live_grid import wait_for
 from tests.sharing.conftest import share
 from tests.sync.conftest import Device, files_under
@@ -99,3 +100,39 @@ def test_a_running_folder_follows_a_change_between_reading_and_writing(member, f
     device.write({f"{at}unsent": b"ann"})
     device.wait_until_it_has({f"{at}ledger": b"later", f"{at}notes": b"ann", f"{at}unsent": b"ann"})
     olga("get", "home:team/unsent", code=2)
+
+
+@pytest.mark.parametrize(
+    ("lock", "document"),
+    [
+        (".~lock.Bücher 2027.ods#", "Bücher 2027.ods"),
+        ("~$budget.xlsx", "budget.xlsx"),
+        ("~$nutes of May.docx", "Minutes of May.docx"),
+        ("~$inutes.docx", "minutes.docx"),
+        ("~$gone.xlsx", ""),
+        (".~lock.gone.ods#", ""),
+        ("budget.xlsx~", ""),
+    ],
+)
+def test_a_lock_file_names_its_document(lock, document):
+    names = ["Bücher 2027.ods", "budget.xlsx", "a budget.xlsx", "Minutes of May.docx", "minutes.docx", lock]
+    assert document_of(lock, names) == document
+
+
+def test_a_folder_says_who_else_has_a_document_open(member, folder):
+    olga, ann = member("olga"), member("ann")
+    olga("mkdir", "-p", "home:team/books")
+    olga("put", "-", "home:team/books/ledger.ods", stdin=b"first")
+    share(olga, "home:team", ann, "--write")
+    hers, anns = folder(olga, "home:team"), folder(ann, "team:")
+    for device in hers, anns:
+        device.wait_until_it_has({"books/ledger.ods": b"first"})
+    anns.write({"books/.~lock.ledger.ods#": b"Ann"})
+    wait_for(lambda: hers.status().get("open_by") == {"books/ledger.ods": [ann.name]})
+    assert f"books/ledger.ods: {ann.name} has it open" in olga("sync", "--status", hers.top).text
+    assert not anns.status()["open_by"]
+    anns.write({"books/ledger.ods": b"saved"})
+    hers.wait_until_it_has({"books/ledger.ods": b"saved"})
+    assert hers.status()["open_by"]
+    (anns / "books/.~lock.ledger.ods#").unlink()
+    wait_for(lambda: not hers.status()["open_by"])

@@ -23,7 +23,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
 from tenfold.frontends.sync.reporting.health import LOST_S, State
 from tenfold.frontends.sync.reporting.progress import Progress
-from tenfold.frontends.sync.reporting.status import STRANDED, Status, about_bin, is_running, read_status
+from tenfold.frontends.sync.reporting.status import STRANDED, Status, about_bin, is_open_by, is_running, read_status
 from tenfold.frontends.sync.running import check_top, sync, sync_once
 from tenfold.frontends.sync.trees import TOP
 from tenfold.net.cap import LEAST_BYTES_S
@@ -212,6 +212,7 @@ def _details(top: Path, status: Status, *, left_out: bool) -> Iterator[str]:
         "conflict": list(map(shown, status.conflicts)),
         "failed": by_path(dict(problem for problem in status.problems.items() if problem != said_above)),
         "warning": list(map(shown, status.warnings)),
+        "open": by_path({path: is_open_by(names) for path, names in status.open_by.items()}),
         "kept out": [
             f"{line} ({'no longer applies; ' * (STRANDED not in line and LAST_COPY not in line)}see --release)"
             for line in by_path(status.kept_out)

@@ -50,9 +50,12 @@ class NameTooLongError(PathError):
     errno = codes.ENAMETOOLONG
 
 
+_IF_INTERRUPTED = "if that was interrupted, finish what 'tenfold share list' names, or run 'tenfold unshare' again"
+
+
 class BeingUnsharedError(ConflictError):
     def __init__(self, name: str) -> None:
-        super().__init__(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
+        super().__init__(f"{name!r} is being unshared; {_IF_INTERRUPTED}")
 
 
 class SealedError(ConflictError, OSError):
@@ -60,8 +63,8 @@ class SealedError(ConflictError, OSError):
 
     def __init__(self, name: str) -> None:
         super().__init__(
-            f"{name!r} cannot change directories in a tree that is being unshared, nor enter or leave it; if that was"
-            " interrupted, run 'tenfold unshare' again"
+            f"{name!r} cannot change directories in a tree that is being unshared, nor enter or leave it;"
+            f" {_IF_INTERRUPTED}"
         )
 
 

@@ -15,7 +15,18 @@ from tenfold.base import system
 from tenfold.config.private import make_private_folder, write_private
 from tenfold.frontends.app import gate
 from tenfold.frontends.app.device import RunningDevice
-from tenfold.frontends.app.pages import conflicts, files, folders, joining, links, overview, sharing, trash, versions
+from tenfold.frontends.app.pages import (
+    conflicts,
+    files,
+    folders,
+    joining,
+    links,
+    overview,
+    people,
+    sharing,
+    trash,
+    versions,
+)
 from tenfold.frontends.app.rendering import render
 from tenfold.frontends.app.visit import DEVICE
 
@@ -55,7 +66,7 @@ async def serve(home: Path, stop: asyncio.Event, on_ready: Callable[[str], None]
 def _application(device: RunningDevice, host: str, secret: str) -> web.Application:
     pages = web.Application()
     pages[DEVICE] = device
-    for job in (joining, overview, folders, files, versions, trash, conflicts, sharing, links):
+    for job in (joining, overview, folders, files, versions, trash, conflicts, sharing, people, links):
         pages.add_routes(job.pages.routes)
     pages.router.add_static("/static", Path(__file__).with_name("static"))
     return gate.around(pages, host, secret)

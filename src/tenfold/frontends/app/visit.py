@@ -11,6 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 from aiohttp import web
 
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
@@ -95,7 +96,9 @@ class Visit:
 
     async def tops(self) -> list[GridPath]:
         """The directories that the member has aliases for, `home:` first."""
-        names = [name for name, cap in (await self.grid.aliases.all()).items() if cap.directory]
+        aliases = await self.grid.aliases.entries()
+        shared = {one.alias for one in await self.grid.shares.received()} if any(one.grant for one in aliases) else ()
+        names = [one.name for one in aliases if one.kind is Kind.DIRECTORY and (not one.grant or one.name in shared)]
         return [self.grid.path(f"{name}:") for name in sorted(names, key=HOME.__ne__)]
 
     def part(self, rows: Sequence[T], name: Callable[[T], str]) -> Part[T]:

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.databases import check_logs
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, Kind, OpenNote
 from tenfold.client.directory.location import Info
 from tenfold.client.local.scratch import scratch_file
 from tenfold.config.units import show_size
@@ -20,6 +20,7 @@ from tenfold.frontends.app.visit import PAGE_ROWS, Pages, Visit
 from tenfold.frontends.replaced import info_of
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import is_link, node_of
+from tenfold.frontends.sync.reporting.status import is_open_by
 
 pages = Pages()
 
@@ -28,12 +29,14 @@ pages = Pages()
 async def browse(visit: Visit) -> web.Response:
     async def measured(entry: Entry) -> Info | None:
         try:
+            entry = await (place / entry.name).entry() if entry.grant else entry
             return await info_of(place / entry.name, entry) if entry.kind is Kind.FILE else None
         except TenfoldError:  # The page says that it is unavailable.
             return None
 
     async def is_ended_share(entry: Entry) -> bool:
         with suppress(TenfoldError):
+            entry = await (place / entry.name).entry() if entry.grant else entry
             return is_link(entry) and await has_ended(visit.grid, node_of(entry))
         return False
 
@@ -50,9 +53,15 @@ async def browse(visit: Visit) -> web.Response:
         infos=await each(part.rows, measured, PAGE_ROWS),
         ended=await each(part.rows, is_ended_share, PAGE_ROWS),
         may_write=isinstance(trail[-1].cap, WriteCap),
-        is_own=is_own(trail),
+        is_own=is_own(trail) and not (await visit.grid.aliases.entry(str(place.root), as_stored=True)).grant,
+        open_by=[_open_by(visit, entry) for entry in part.rows],
         is_synced=any(one.path_of(place) is not None for one in visit.device.folders.values()),
     )
+
+
+def _open_by(visit: Visit, entry: Entry) -> str:
+    names = sorted({one.name for one in OpenNote.live(entry.opened_by, visit.grid.peers.host.wall_us() // 10**6)})
+    return is_open_by(names) if names else ""
 
 
 def is_own(trail: list[Entry]) -> bool:

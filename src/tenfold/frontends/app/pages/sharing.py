@@ -1,5 +1,6 @@
 """Sharing directories. Members know a cap as a code, and it travels only in the bodies of a POST and of its answer."""
 
+from contextlib import suppress
 from functools import partial
 
 from aiohttp import web
@@ -12,11 +13,13 @@ from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
-from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
+from tenfold.client.directory.unshare.outward_links import OutwardLinksError
 from tenfold.client.history.erasing import still_held
 from tenfold.client.history.former_keys import FormerKeysError
-from tenfold.errors import BadInputError, UnavailableError
+from tenfold.config.codes import is_code
+from tenfold.errors import BadInputError, DeletedError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
+from tenfold.frontends.app.pages import people
 from tenfold.frontends.app.pages.files import is_own
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
@@ -25,18 +28,23 @@ from tenfold.frontends.sync.grid.grid_tree import node_of
 
 pages = Pages()
 
-_LINKS: dict[str, Choice] = {"keep": "keep", "copy": "copy"}
-
 
 @pages("GET", "sharing")
 async def frame(visit: Visit) -> web.Response:
     if not (tops := await visit.tops()):
         return visit.go("add-folder")
     synced = [visit.grid.path(folder.place) for folder in visit.device.folders.values()]
-    shared = visit.device.walked.get("shared")
+    shared, shares = visit.device.walked.get("shared"), visit.grid.shares
+    given, places = await shares.given(), []
+    for place in dict.fromkeys(synced + tops):
+        with suppress(DeletedError):  # It may no longer be shared with the member.
+            places += [place.pinned(entry.mark)] if (entry := await place.find()) else []
     return visit.page(
         "sharing",
-        places=[place.pinned(entry.mark) for place in dict.fromkeys(synced + tops) if (entry := await place.find())],
+        places=places,
+        given=[(visit.grid.path(one.path), one) for one in given if one.is_in_reach],
+        known=await shares.people(),
+        received=await shares.received(),
         is_known=shared is not None,
         part=visit.part(shared or [], str),
         is_whole=True,
@@ -49,6 +57,8 @@ async def contents(visit: Visit) -> web.Response:
     walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
     shared: list[tuple[GridPath, bool]] = []
     for alias in sorted(await visit.grid.aliases.directory.entries(), key=lambda alias: alias.name != HOME):
+        if alias.grant:
+            continue
         top = visit.grid.path(f"{alias.name}:")
         shared += [(top.pinned(alias.mark), False)] * alias.is_shared
         if isinstance(alias.cap, WriteCap) and alias.cap.directory:
@@ -64,7 +74,7 @@ async def contents(visit: Visit) -> web.Response:
 
 @pages("GET", "share")
 async def offer(visit: Visit) -> web.Response:
-    return visit.page("share", place=visit.place, code="")
+    return await people.offer_page(visit)
 
 
 @pages("POST", "share")
@@ -92,7 +102,7 @@ async def ask_to_unshare(visit: Visit) -> web.Response:
 async def unshare(visit: Visit) -> web.Response:
     is_inside_share = bool(await visit.place.shared_above())
     try:
-        await visit.place.unshare(links=_LINKS.get(visit["links"]))
+        await visit.place.unshare(links=people.LINKS.get(visit["links"]))
     except OutwardLinksError as error:
         return visit.page("unshare", place=visit.place, links=error.paths)
     if is_inside_share:  # The client's warning follows, and says of which.
@@ -103,6 +113,8 @@ async def unshare(visit: Visit) -> web.Response:
 
 @pages("POST", "add-share")
 async def add(visit: Visit) -> web.Response:
+    if is_code(visit["code"]):
+        return await people.accept(visit)
     place = visit.place / visit.chosen_name()
     try:
         cap = parse_cap(visit["code"])

@@ -98,6 +98,8 @@ class Status(msgspec.Struct):
     bin: Binned = Binned()
     hindrances: dict[str, Hindrance] = {}
     """By path, for those of the problems that have one."""
+    open_by: dict[str, list[str]] = {}
+    """Who has each office document open on another device."""
 
 
 def write_status(top: Path, status: Status) -> None:
@@ -245,9 +247,14 @@ def _lacks_commits(tree: LocalTree, database: str) -> bool:
     return bool(node and not node.skip) and databases.has_commits_in_log(tree.on_disk(database))
 
 
+def is_open_by(names: list[str]) -> str:
+    return f"{', '.join(name or 'someone' for name in names)} {'have' if names[1:] else 'has'} it open"
+
+
 def warnings_of(status: Status) -> set[str]:
     """What a running process says as it comes up."""
     kept = dict.fromkeys(status.kept_out, "it stays out until 'tenfold sync --release' lets it in")
+    kept |= {path: is_open_by(names) for path, names in status.open_by.items()}
     return {*status.warnings, *(f"{path!r}: {why}" if path else why for path, why in (kept | status.problems).items())}
 
 
