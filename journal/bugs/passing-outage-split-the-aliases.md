@@ -12,3 +12,6 @@ A list that cannot be deleted gets a *farewell*: an empty file whose key follows
 The thief lacks the new secret, and so cannot forge one. It also spares a member whose list a thief has really spoilt from running `--unshare` on every device.
 
 Going over as soon as the new list exists was rejected: a device would then go over in the middle of a move, and never finish one that was cut off. The farewell is written after the copy.
+
+**That fix first lost data.** A reviewer made a third read fail, of the newest version. An earlier one was copied, and the farewell sent every device to it, so the aliases added since were on none.
+Now only a copy of the newest version earns a farewell. Otherwise `rekey` fails and says so, and its repeat adds the missing aliases and deletes the old list.

@@ -5,7 +5,8 @@ key that also depends on the member's new device key. The keeper knows that one,
 
 1. The aliases are copied to the new list. If the thief has deleted or spoilt the old one, its last held version counts.
 2. The old list is deleted, on the very version that was copied. One that is unavailable, by a thief's work or an
-   outage, cannot be. It gets a *farewell* instead: an empty file whose key the thief lacks.
+   outage, cannot be. It gets a *farewell* instead: an empty file whose key the thief lacks. If only an
+   earlier version could be copied, it gets none and is named. The next run then adds what is missing, if it can.
 3. Each device that has the new key finds its list gone, or that file, and goes over to the new one. Both come after the
    copy, so nothing is lost wherever this is cut off.
 4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
@@ -71,6 +72,9 @@ class _Progress(Struct):
     """Those of the aliases and outward links that the thief could read."""
     fresh: list[bytes] = []
     """All that was in the trees when they were unshared. Doing so again would erase their new history."""
+
+    unread_list: bytes = b""
+    """The secret of a former list of aliases whose newest version has not been copied."""
 
     def add(self, caps: Iterable[Cap | None]) -> None:
         self.known = sorted({*self.known, *(cap.index for cap in caps if cap)})
@@ -140,14 +144,19 @@ async def take_caps_back(home: Path) -> dict[str, str]:
         if (noted := read_record(notes, _Progress)).device_key == progress.device_key:
             progress = noted
     write_record(notes, progress)
+    is_unread = False
     if device.keys.lists_seed != device.keys.device_seed:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
             await end_grants(grid, grid.secret, moved.lists_secret)
-            await _move_list(grid, moved)
+            is_unread = not await _move_list(grid, moved)
+            write_record(notes, progress := replace(progress, unread_list=grid.secret * is_unread))
             await _revoke_links(grid)
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
+        if progress.unread_list and not is_unread:
+            await _read_again(grid, progress)
+            write_record(notes, progress)
         entries, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
         if not progress.known:
             progress.add([cap for entry in entries for cap in (entry.cap, entry.next_cap)])
@@ -171,9 +180,28 @@ async def take_caps_back(home: Path) -> dict[str, str]:
             except TenfoldError as error:
                 failures[entry.name] = str(error)
         kept = await _still_open(grid, progress, failures)
+    if is_unread:
+        kept["your newest aliases"] = "their list could not be read; repeat this before you run 'rekey' elsewhere"
     if not kept:
         remove_durably(notes)
     return kept
+
+
+async def _read_again(grid: Grid, progress: _Progress) -> None:
+    """Finishes the move of a list. If it still cannot be read, that is taken for a thief's work."""
+    old = Aliases(grid, progress.unread_list).directory
+    try:
+        entries, version = await old.entries_with_version()
+    except TenfoldError as error:
+        if not isinstance(error, DeletedError):
+            log.warning("your former aliases cannot be read, so give --unshare on each device: %s", error)
+        return
+    alive = [one for one in entries if one.cap and await _why_left(grid, "", one.cap)]  # The rest have fresh keys now.
+    await grid.aliases.directory.edit(partial(_copy, alive))
+    if progress.known:
+        progress.add(cap for entry in alive for cap in (entry.cap, entry.next_cap))
+    await old.file.delete(if_version=version or None)
+    progress.unread_list = b""
 
 
 async def _revoke_links(grid: Grid) -> None:
@@ -256,10 +284,11 @@ async def _why_left(grid: Grid, place: str, cap: Cap) -> str | None:
     return f"{place} may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
 
 
-async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool] | None:
+async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool, bool] | None:
     """The aliases in the newest version of the list that can be read, unless that is the current one.
 
     With whether the later ones are surely of no use. One that is only unavailable may come back.
+    Then whether it is the newest that there is.
     After a succession, a list that was deleted long ago may have moved to a key of the former keeper's instead.
     """
     directory, names = grid.aliases.directory, Names(grid)
@@ -280,42 +309,50 @@ async def _held_if_spoilt(grid: Grid, keys: Keys) -> tuple[list[Entry], bool] | 
                 return None
         for version in [one for one in reversed(versions) if one.has_content]:
             try:
-                return await names.entries_in(version, version.time_us), is_sure
+                return (
+                    await names.entries_in(version, version.time_us),
+                    is_sure,
+                    version is versions[-1] and not version.is_only_held,
+                )
             except TenfoldError as failure:
                 is_sure &= not isinstance(failure, UnavailableError)
         if is_sure:
-            return [], True
+            return [], True, False
         raise
     return None
 
 
-async def _move_list(grid: Grid, keys: Keys) -> None:
-    async def copy(entries: list[Entry], rows: Rows) -> None:
-        """It replaces nothing: another device may have done all this, and put a fresh cap there."""
-        for entry in (one.but(is_unsharing=True) if is_top(one) else one for one in entries):
-            if not (there := await rows.get(entry.name)):
-                await rows.set(entry.name, entry)
-            elif entry.cap and (there.cap, there.next_cap) != (entry.cap, entry.next_cap):
-                await rows.set(name := aside_name(entry), entry.but(name=name))
+async def _copy(entries: list[Entry], rows: Rows) -> None:
+    """It replaces nothing: another device may have done all this, and put a fresh cap there."""
+    for entry in (one.but(is_unsharing=True) if is_top(one) else one for one in entries):
+        if not (there := await rows.get(entry.name)):
+            await rows.set(entry.name, entry)
+        elif entry.cap and (there.cap, there.next_cap) != (entry.cap, entry.next_cap):
+            await rows.set(name := aside_name(entry), entry.but(name=name))
 
+
+async def _move_list(grid: Grid, keys: Keys) -> bool:
+    """Returns False if a later version than the one that it has copied may yet become readable."""
     old, new = grid.aliases, Aliases(grid, keys.lists_secret)
     for _ in range(_ATTEMPTS):
         if found := await _held_if_spoilt(grid, keys):
-            held, is_sure = found
+            held, is_sure, is_newest = found
             await new.make()
-            await new.directory.edit(partial(copy, held))
+            await new.directory.edit(partial(_copy, held))
             if is_sure:
                 with suppress(RefusedError):  # A header that this release does not understand cannot be built on.
                     await grid.file(old.directory.cap).delete(missing_ok=True, itself=True)
-                    return
+                    return True
+            elif not is_newest:
+                return False
             await making(lambda sections: _farewell(grid, keys).create(b"", None, new_key=False, sections=sections))
-            return
+            return True
         if not await old.all():  # That refuses a list which has moved already.
             await old.make()
         await new.make()
         version = (await old.directory.file.stat()).version
-        await new.directory.edit(partial(copy, await old.directory.entries()))
+        await new.directory.edit(partial(_copy, await old.directory.entries()))
         with suppress(ConflictError):
             await old.directory.file.delete(if_version=version)
-            return
+            return True
     raise ConflictError("your aliases keep changing, so no cap was taken back; stop your other devices, and try again")
