@@ -155,7 +155,7 @@ async def call_off(name: Name) -> None:
     async def forget(rows: Rows) -> None:
         now = await rows.get(entry.name)
         if is_open and now and now.next_cap == new:
-            await rows.set(now.name, now.but(next_cap=None, keeps_past=False, stays_given=False))
+            await rows.set(now.name, _called_off(now))
             if now.register:
                 await rows.discard(Entry.for_cap(now.name, Register(session, now.superseded()).file.cap, owned=True))
 
@@ -191,6 +191,8 @@ class Unsharing:
         """The indexes of the fresh keys. No seal stops a link that is made from an alias or a bare cap."""
         self._listed: dict[Cap, WriteCap] = {}
         """Each fresh directory, by its own cap and by its trash's."""
+        self._crowded: list[list[Name]] | None = None
+        """The files that had no room beside the other copies, if they are to be tried alone."""
         self._looks = Counter[WriteCap]()
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
@@ -280,7 +282,10 @@ class Unsharing:
             caps = dict.fromkeys(name.entry.cap for name in found)
             ready = [waiting.pop(cap) for cap in caps if await self._are_all(waiting[cap])]
             changed: dict[WriteCap, Exception] = {}
+            self._crowded = crowded = list[list[Name]]() if self._heirs and ready[1:] else None
             below = await each(ready, partial(self._move_inside, changed), _AT_ONCE)
+            self._crowded = None
+            below += [await self._move_inside(changed, names) for names in crowded or ()]
             found = [name for names in below for name in names]
             found += await self._still_old_in(changed, {*waiting, *(name.entry.cap for name in found)})
         return list(waiting.values())
@@ -358,7 +363,10 @@ class Unsharing:
             if not (refusal.reason or isinstance(refusal, removed_links.RemovedLinkError)):
                 raise
             await _call_off_each(names)  # A repeat would fare no better, and the file could never be moved.
-            self._refusal = refusal  # Smaller files may fit.
+            if self._crowded is None:
+                self._refusal = refusal  # Smaller files may fit.
+            else:
+                self._crowded.append([Name(holder, _called_off(old)) for holder, old in names])
             return []
         if not new.directory:  # Again, now that the old file can get no further lock.
             await bar_copy(self._session, entry.write_cap, new)
@@ -602,6 +610,10 @@ async def _note_unsharing(names: list[Name], cap: Cap, *, is_unsharing: bool) ->
 
     for holder, entry in names:
         await holder.edit(partial(Rows.swap, key=fold(entry.name), change=noted))
+
+
+def _called_off(entry: Entry) -> Entry:
+    return entry.but(next_cap=None, keeps_past=False, stays_given=False)
 
 
 async def _call_off_each(names: list[Name]) -> None:
