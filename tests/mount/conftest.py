@@ -12,8 +12,8 @@ def start_mount(tmp_path):
     """`start_mount(home, place)`. Each mount is a device of its own, as far as any other can tell."""
     mounts, numbers = [], itertools.count()
 
-    def start(home, place):
-        mounts.append(Mount(home, place, tmp_path / f"mount {next(numbers)}"))
+    def start(home, place, *options):
+        mounts.append(Mount(home, place, tmp_path / f"mount {next(numbers)}", *options))
         return mounts[-1]
 
     yield start

@@ -23,11 +23,11 @@ def is_mounted(path):
 
 
 class Mount:
-    def __init__(self, home, place, path):
+    def __init__(self, home, place, path, *options):
         self.path = path
         self._log = tempfile.TemporaryFile()  # noqa: SIM115
         path.mkdir(exist_ok=True)
-        command = ["setpriv", "--pdeathsig", "KILL", *COUNTED, "mount", str(place), path, "--home", home]
+        command = ["setpriv", "--pdeathsig", "KILL", *COUNTED, "mount", str(place), path, "--home", home, *options]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self._log)
         assert self.process.stdout.readline().startswith(b"Mounted on"), self.log
 

@@ -17,6 +17,12 @@ def folder(text: str) -> Path:
     return Path(text).expanduser().absolute()
 
 
+def seconds(text: str) -> float:
+    if not 0 <= (number := float(text)) < float("inf"):
+        raise ValueError
+    return number
+
+
 def add_home(parser: argparse.ArgumentParser) -> None:
     """Adds `--home`, so that `arguments.home` is always a path."""
     parser.add_argument(

@@ -6,7 +6,7 @@ import logging
 from typing import TYPE_CHECKING
 
 from tenfold.base import system
-from tenfold.cli.options import add_home, checked, folder
+from tenfold.cli.options import add_home, checked, folder, seconds
 from tenfold.cli.places import PLACE, on_grid
 from tenfold.config.text import parse_address
 from tenfold.errors import BadInputError, TenfoldError
@@ -21,6 +21,13 @@ PASSWORD_FILE = "webdav-password"
 def add_mount(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("place", metavar="CAP", help=f"the directory: {PLACE}; a read cap mounts it read-only")
     parser.add_argument("mountpoint", type=folder, metavar="MOUNTPOINT", help="an empty local folder")
+    parser.add_argument(
+        "--stat-age",
+        type=seconds,
+        default=0,
+        metavar="SECONDS",
+        help="let stat, but never an open, miss what other devices have changed this lately (default: 0)",
+    )
     on_grid(parser, _mount)
 
 
@@ -30,7 +37,9 @@ async def _mount(grid: "Grid", arguments: argparse.Namespace) -> None:
     def announce() -> None:
         print(f"Mounted on {arguments.mountpoint}. Ctrl-C unmounts.", flush=True)
 
-    await serve(grid, grid.path(arguments.place), arguments.mountpoint, run_in_foreground(), announce)
+    await serve(
+        grid, grid.path(arguments.place), arguments.mountpoint, run_in_foreground(), announce, arguments.stat_age
+    )
 
 
 def add_webdav(parser: argparse.ArgumentParser) -> None:

@@ -34,7 +34,7 @@ _PACE_S, _LEAD = 0.25, 6
 _LEAST, _MOST = 16, 512
 _MOST_SWEEPS = 16
 _PASSED_S = 10.0
-_WHOLE_BYTES = 512 << 10
+WHOLE_BYTES = 512 << 10
 """A larger directory is not read whole. The names to come are known only if a program has listed it."""
 
 
@@ -44,7 +44,7 @@ class Sighting(NamedTuple, Generic[V]):
     value: V
 
 
-class _Recent(Generic[K, V]):
+class Recent(Generic[K, V]):
     """A map that forgets."""
 
     def __init__(self, for_s: float = FRESH_S) -> None:
@@ -98,21 +98,21 @@ class _Pace:
 
 class Ahead:
     def __init__(self, grid: Grid) -> None:
-        self.entries: _Recent[tuple[Cap, str], Entry | None] = _Recent()
+        self.entries: Recent[tuple[Cap, str], Entry | None] = Recent()
         """By directory and key. None marks a name that has changed since, so that no older answer can stand."""
-        self.stats: _Recent[Cap, Stat] = _Recent()
+        self.stats: Recent[Cap, Stat] = Recent()
         """Of directories."""
-        self.changed: _Recent[Cap, None] = _Recent()
+        self.changed: Recent[Cap, None] = Recent()
         """Files with several names that this mount has changed. What was heard of them before is out of date."""
         self._grid = grid
-        self._passed: _Recent[Cap, None] = _Recent(_PASSED_S)
-        self._listings: _Recent[Cap, list[Entry]] = _Recent()
+        self._passed: Recent[Cap, None] = Recent(_PASSED_S)
+        self._listings: Recent[Cap, list[Entry]] = Recent()
         self._pace = _Pace()
         self._sweeps: Tasks[int] = Tasks()
         self._numbers = count()
 
     def note_listing(self, directory: Cap, asked_at: float, entries: list[Entry]) -> None:
-        if len(entries) <= _WHOLE_BYTES // 64:
+        if len(entries) <= WHOLE_BYTES // 64:
             self._listings.note(directory, asked_at, entries)
             self._note_entries(directory, asked_at, entries)
 
@@ -149,7 +149,7 @@ class Ahead:
         entries: list[Entry] = []
         if (listing := self._listings.get(cap)) and asked_at - listing.at < FRESH_S / 2:
             entries = listing.value
-        elif (directory.file.last_seen or await directory.file.stat()).size <= _WHOLE_BYTES:
+        elif (directory.file.last_seen or await directory.file.stat()).size <= WHOLE_BYTES:
             entries = await directory.entries()
             self.note_listing(cap, asked_at, entries)
             if stat := directory.file.last_seen:

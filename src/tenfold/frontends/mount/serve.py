@@ -19,7 +19,12 @@ from tenfold.frontends.mount.operations import Operations
 
 
 async def serve(
-    grid: Grid, place: GridPath, mountpoint: Path, stop: asyncio.Event, on_ready: Callable[[], None]
+    grid: Grid,
+    place: GridPath,
+    mountpoint: Path,
+    stop: asyncio.Event,
+    on_ready: Callable[[], None],
+    stat_age_s: float = 0,
 ) -> None:
     """Returns after `stop` is set or someone unmounts, once all that programs have written is saved."""
     cap = await place.own_cap()
@@ -30,7 +35,7 @@ async def serve(
     await grid.file(cap).stat()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # Each unsaved file takes one.
-    nodes = Nodes(grid, cap, place)
+    nodes = Nodes(grid, cap, place, stat_age_s)
     with fusermount.mounted(mountpoint, read_only=not nodes.root.writable) as descriptor:
         channel = Channel(descriptor)
         operations = Operations(nodes, channel)
