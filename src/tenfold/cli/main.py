@@ -41,6 +41,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "cap": ("files", "weaken a cap, or show the cap of a path"),
     "mkdir": ("dirs", "make a directory"),
     "ls": ("dirs", "list a directory"),
+    "find": ("find", "search the names under a directory"),
     "cp": ("copying", "copy files or whole trees to, from or within the grid"),
     "mv": ("dirs", "rename or move entries"),
     "ln": ("dirs", "give a file or directory a further name"),

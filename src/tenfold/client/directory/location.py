@@ -14,6 +14,7 @@ from typing import IO, Protocol, Self
 from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
 from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import (
@@ -34,6 +35,8 @@ from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
+
+_READ_AT_ONCE = 128
 
 
 class Places(Session, Protocol):
@@ -234,20 +237,24 @@ class Location:
         return Info(entry, stat.size, entry.modified_ns(stat), stat.version, stat.sequence, stat.last_change)
 
     async def walk(
-        self, on_error: Callable[[Self, TenfoldError], None] | None = None
+        self, on_error: Callable[[Self, TenfoldError], None] | None = None, *, ahead: bool = False
     ) -> AsyncGenerator[tuple[Self, Entry]]:
         """This place and all under it, parents first. A directory with several names is entered once.
 
         One that cannot be read ends the walk, unless `on_error` takes the error.
+        With `ahead`, all directories are read first, side by side, which is far quicker than each at its turn.
         """
-        stack, entered = [(self, await self.entry())], set()
+        stack, entered = [(self, top := await self.entry())], set()
+        read = await self._read_under(top) if ahead else {}
         while stack:
             path, entry = stack.pop()
             yield path, entry
             if entry.cap and entry.cap.directory and entry.cap.index not in entered:
                 entered.add(entry.cap.index)
                 try:
-                    children = await path.directory_of(entry).entries()
+                    children = read.pop(entry.cap) if entry.cap in read else await path.directory_of(entry).entries()
+                    if isinstance(children, TenfoldError):
+                        raise children
                 except TenfoldError as error:
                     if not on_error:
                         raise
@@ -266,6 +273,20 @@ class Location:
             yield copy
 
     # ---- Internals ----
+
+    async def _read_under(self, top: Entry) -> dict[Cap, list[Entry] | TenfoldError]:
+        async def visit(cap: Cap) -> list[Entry]:
+            try:
+                read[cap] = entries = await Directory(self.grid, cap).entries()
+            except TenfoldError as error:
+                read[cap], entries = error, []
+            return entries
+
+        read: dict[Cap, list[Entry] | TenfoldError] = {}
+        found = [top]
+        while level := {one.cap: None for one in found if one.cap and one.cap.directory and one.cap not in read}:
+            found = [entry for entries in await each(level, visit, _READ_AT_ONCE) for entry in entries]
+        return read
 
     def _first(self, count: int | None) -> Self:
         return replace(self, names=self.names[:count])
