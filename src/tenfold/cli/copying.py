@@ -17,14 +17,16 @@ from tenfold.base.database_files import LOG_INDEX, database_of
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
 from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
+from tenfold.cli.tree_part import TreePart
 from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
+from tenfold.client.directory.adding.planting import Names
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
-from tenfold.client.directory.names import is_location
+from tenfold.client.directory.names import fold, is_location
 from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.errors import (
     BadInputError,
@@ -151,6 +153,8 @@ class Copy:
         """By identity, the sources that have not been copied yet."""
         self._small: dict[Directory, list[Step]] = {}
         self._copier = Copier(replace=True)
+        self._may_plant = False
+        """No two sources go to one directory."""
         self._copied = 0
         self._target: GridEnd | None = None
         """Unless it is local."""
@@ -161,6 +165,7 @@ class Copy:
         self, sources: list[End], target: End, *, inside: bool, unfinished: UnfinishedCopy | None = None
     ) -> None:
         self._target = target if isinstance(target, GridEnd) else None
+        self._may_plant = not sources[1:] or len(sources) == len({fold(source.name) for source in sources} - {""})
         jobs = []
         for source in sources:
             with self._skipping(source):
@@ -284,6 +289,8 @@ class Copy:
             raise BadInputError(f"{job.source.label} is a directory; -r copies all that is in it")
         if item.identity in job.above:
             raise PathError("a directory cannot be copied into itself")
+        if self._may_plant and (left := await self._plant(job, item)) is not None:
+            return left
         children = await job.source.children()
         above = (*job.above, item.identity, await job.target.make_directory(item))
         if not job.merge:
@@ -292,6 +299,36 @@ class Copy:
         for child in children:
             with self._skipping(child):
                 jobs.append(Job(child, job.target.child(child.name), above=above))
+        return jobs
+
+    async def _plant(self, job: Job, item: Item) -> list[Job] | None:
+        """Copies as much of a local tree to a free name as one step takes. Returns what is left, if it has."""
+        source, target, above, _ = job
+        if not (isinstance(source, LocalEnd) and isinstance(target, GridEnd) and target.is_free):
+            return None
+        if not (part := await TreePart.of(source, item, above)):
+            return None
+        if not (planted := await target.plant(self._copier, part.new, part.size)):
+            return None
+        self._copied += len(planted)
+        targets: dict[Names, GridEnd] = {(): target}
+        jobs = []
+        for names, (end, one) in part.taken.items():
+            if names not in planted:
+                continue
+            if names:
+                targets[names] = targets[names[:-1]].child(names[-1])
+            targets[names].note_made(planted[names][0])
+            if one.kind is Kind.FILE:
+                self._count(one.size)(1, 1)
+                await targets[names].check_digest(end, one, planted[names][0])
+        for names, children in part.children.items():
+            way = (*above, *(part.taken[names[:depth]][1].identity for depth in range(len(names) + 1)))
+            if left := [child for child in children if (*names, child.name) not in planted]:
+                self._levels[-1].append((Job(part.taken[names][0], targets[names]), part.taken[names][1]))
+            for child in left:
+                with self._skipping(child):
+                    jobs.append(Job(child, targets[names].child(child.name), above=way))
         return jobs
 
     async def _finish(self, late: tuple[Job, Item]) -> None:

@@ -3,26 +3,37 @@
 A new file takes two saves of its directory, one for its key and one for its name, and each sends as much as a small
 file does. So files that are waiting for the same directory go as one batch, and share those. Many have their keys
 recorded ahead, so that the line stays full. Few are sent at once, so that the directories' saves do not queue for long.
+
+A whole new tree is cheaper still: see `planting.py`. What overloaded servers turn away is tried again after a pause.
 """
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from tenfold.base.waiting import ignore_failure
+from tenfold.client.directory.adding.planting import NewTree, Planted, Planting
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.shortages.lost_disks import knows_of_loss
 from tenfold.client.local.source import Data
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, OverloadedError, RefusedError, UnavailableError
 from tenfold.format.caps import Cap
 
 SMALL_BYTES = 128 << 10
 BATCH_FILES, FILES_UNDER_WAY, SENT_AT_ONCE = 64, 192, 48
 CALLS_AT_ONCE = 2 * FILES_UNDER_WAY + BATCH_FILES
 """So many keep it busy, if they come directory by directory."""
+_TREES_AT_ONCE = 3
+_PAUSES_S = 1, 2, 4, 8, 16
+_NAME_BYTES = 20_000
+"""A new file, its row and its place in a scaffold are charged less than this, besides its content."""
+_ROOM_S = 60.0
 
 Check = Callable[[], Awaitable[object]]
 
@@ -39,6 +50,37 @@ class Copier:
         self._waiting: dict[Cap, _Batch] = {}
         self._under_way, self._sending = 0, asyncio.Semaphore(SENT_AT_ONCE)
         self._turn, self._ended = asyncio.Lock(), asyncio.Event()
+        self._planting, self._asking = asyncio.Semaphore(_TREES_AT_ONCE), asyncio.Lock()
+        self._free_bytes, self._asked_at = 0, -math.inf
+
+    async def plant(
+        self, directory: Directory, name: str, tree: NewTree, size: int, check: Callable[[Planted], Awaitable[None]]
+    ) -> Planted:
+        """As `Planting.run`, for files of that `size` in all. With no result, they are to be added one by one.
+
+        That is so near the quota, where each has its own chance, and where disks have been lost.
+        """
+        async with self._planting:
+            session = directory.session
+            if knows_of_loss(session, directory.cap) or not await self._has_room(
+                session, size + _NAME_BYTES * len(tree)
+            ):
+                return {}
+            with suppress(RefusedError, BadInputError):
+                for pause_s in _PAUSES_S:
+                    with suppress(OverloadedError):
+                        return await Planting(directory, name, tree).run(check)
+                    await asyncio.sleep(pause_s)
+            return {}
+
+    async def _has_room(self, session: Session, size: int) -> bool:
+        async with self._asking:
+            if (now := asyncio.get_running_loop().time()) > self._asked_at + _ROOM_S:
+                self._free_bytes, self._asked_at = 0, now
+                with suppress(UnavailableError):
+                    self._free_bytes = await session.free_bytes()
+            self._free_bytes -= size
+            return self._free_bytes >= 0
 
     async def create(self, directory: Directory, upload: Upload, check: Check) -> Entry:
         """As `Directory.create_one`. Cancelling one call cancels its batch.
@@ -75,7 +117,17 @@ class Copier:
                 if self._waiting.get(directory.cap) is batch:
                     del self._waiting[directory.cap]
             self._under_way, counted = self._under_way - counted + len(batch.uploads), len(batch.uploads)
-            return await self._create_each(directory, batch.uploads)
+            outcomes = await self._create_each(directory, batch.uploads)
+            for pause_s in _PAUSES_S:
+                if not (shed := [at for at, one in enumerate(outcomes) if isinstance(one, OverloadedError)]):
+                    break
+                await asyncio.sleep(pause_s)
+                with suppress(OverloadedError):
+                    await check()
+                    again = await self._create_each(directory, [batch.uploads[at] for at in shed])
+                    for at, outcome in zip(shed, again, strict=True):
+                        outcomes[at] = outcome
+            return outcomes
         finally:
             self._under_way -= counted
             self._ended.set()
@@ -83,6 +135,8 @@ class Copier:
     async def _create_each(self, directory: Directory, uploads: list[Upload]) -> list[Entry | Exception]:
         try:
             return await directory.create_each(uploads, replace=self._replace)
+        except OverloadedError as error:
+            return [error] * len(uploads)
         except BadInputError as error:  # One taken or unfit name has kept all from getting theirs.
             if len(uploads) == 1:
                 return [error]

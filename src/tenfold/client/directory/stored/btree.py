@@ -10,6 +10,7 @@ a file of an earlier format therefore writes the root too, and a map that has be
 """
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from tenfold.client.directory.errors import MalformedDirectoryError
@@ -56,6 +57,28 @@ def items_in(raw: bytes) -> list[tuple[str, bytes]]:
     """Those of the leaves among some pages."""
     pages = (Page.parse(raw[start : start + CHUNK_BYTES]) for start in range(0, len(raw), CHUNK_BYTES))
     return [item for page in pages if not page.height for item in zip(page.keys, page.values, strict=True)]
+
+
+class _Buffer(bytearray):
+    size = 0
+
+    async def read(self, offset: int, length: int) -> bytes:
+        return b""
+
+    async def write(self, offset: int, data: bytes) -> None:
+        self[offset : offset + len(data)] = data
+
+    async def truncate(self, size: int) -> None:
+        del self[size:]
+
+
+async def packed(items: Iterable[tuple[str, bytes]]) -> bytes:
+    """The content of a new file that has these."""
+    tree = BTree(file := _Buffer())
+    for key, value in items:
+        await tree.set(key, value)
+    await tree.flush(file)
+    return bytes(file)
 
 
 class BTree:

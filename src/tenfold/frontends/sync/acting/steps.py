@@ -12,7 +12,7 @@ import os
 import stat
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, cast
@@ -20,7 +20,7 @@ from typing import IO, cast
 from msgspec.structs import replace
 
 from tenfold.base import system
-from tenfold.base.database_files import may_start_database, names_its_checkpoint
+from tenfold.base.database_files import SQLITE_MAGIC, may_start_database, names_its_checkpoint, starts_database
 from tenfold.base.system import attributes
 from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
@@ -49,9 +49,10 @@ from tenfold.frontends.sync.acting.room import Disk, Quota
 from tenfold.frontends.sync.acting.throttle import Throttle
 from tenfold.frontends.sync.acting.time_steps import TimeSteps
 from tenfold.frontends.sync.acting.trashing import Trashing
+from tenfold.frontends.sync.acting.tree_steps import TreeSteps, make_directories
 from tenfold.frontends.sync.acting.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.acting.uploading import upload
-from tenfold.frontends.sync.acting.workers import LARGE_BYTES, is_small_addition, paths_of
+from tenfold.frontends.sync.acting.workers import LANES, LARGE_BYTES, is_small_addition, paths_of
 from tenfold.frontends.sync.choices import changing_choices, read_choices
 from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.busy_databases import copy_between_commits
@@ -115,6 +116,8 @@ class Steps:
         self._overtaken: set[str] = set()
         """The paths of the files that changed during the last try at sending them."""
         self._copies: dict[str, str] = {}
+        self._large_fetches = asyncio.Semaphore(LANES["new"])
+        self._trees = TreeSteps(folder, local, remote, self._copier, self.meter, self._read_finished)
         times = TimeSteps(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
@@ -340,6 +343,8 @@ class Steps:
                 self._check.still_allowed(step.path)
 
         assert step.local
+        if step.contents and await self._trees.add(step):
+            return
         if step.synced and step.local.kind is Kind.DIRECTORY:  # A new one would keep the old from coming back.
             await self._following.check(step.path, step.synced.remote)
         size, unfinished = step.local.size, self._folder.origin.unfinished
@@ -542,6 +547,18 @@ class Steps:
         checked = Checked(file, seen.size, seen.content, is_wanted)
         return cast(IO[bytes], checked), found.st_mtime_ns
 
+    async def _read_finished(self, step: Step) -> bytes:
+        """The content of a new small file that needs no more care than that, or else `ChangedError`."""
+        assert step.local
+        await self.throttle.admit(step)
+        with ExitStack() as stack:
+            content = (await self._open(step, stack))[0].read(step.local.size)
+        self._check.still_allowed(step.path)
+        place = self._local.on_disk(step.path)
+        if starts_database(content[: len(SQLITE_MAGIC)]) or self._is_unfinished(place, step.local):
+            raise ChangedError
+        return content
+
     def _may_be_open(self, place: str) -> bool:
         """Where the system does not tell, a write in the last moments is the only sign."""
         if (is_open := self._local.is_being_written(place)) is None:
@@ -615,6 +632,10 @@ class Steps:
         assert entry.cap
         incoming, identity = self._folder.new_incoming(), identity_of(entry.cap)
 
+        async def in_turn(snapshot: Snapshot) -> tuple[Local, Remote]:
+            async with self._large_fetches if snapshot.size > SMALL_BYTES and not like else nullcontext():
+                return await download(snapshot)
+
         async def download(snapshot: Snapshot) -> tuple[Local, Remote]:
             await self._remote.check_shared(
                 path, entry
@@ -639,7 +660,7 @@ class Steps:
 
         try:
             with self._remote.doubting(identity):
-                theirs, remote = await self._grid.file(entry.cap).look(download)
+                theirs, remote = await self._grid.file(entry.cap).look(in_turn)
             yield incoming, theirs, remote
         finally:
             with suppress(FileNotFoundError):
@@ -708,7 +729,8 @@ class Steps:
         entry, place = self._remote.entry(step.path, step.remote), self._new_place(step.path)
         if await self._check.left_out(step.path, entry):
             return
-        await self._check.around(step, step.path)
+        inside, _ = await asyncio.gather(self._trees.still_there(step), self._check.around(step, step.path))
+        self._check.place(step)
         try:
             if entry.kind is Kind.SYMLINK:
                 os.symlink(entry.target, place)
@@ -716,10 +738,15 @@ class Steps:
                 os.mkdir(place, entry.mode & 0o777 | 0o700)
         except FileExistsError:
             raise _taken(self._local.kind_now(step.path)) from None
-        local = Local(entry.kind, step.remote.content, local_identity_of(place, os.lstat(place)))
-        await _make_durable(place)
-        self._record.put({step.path: Synced(local, step.remote)})
-        self._record.put_times({step.path: Times(0, None)})
+        places = make_directories({step.path: place}, inside)
+        agreed = {
+            path: Synced(Local(node.kind, node.content, local_identity_of(at, os.lstat(at))), node)
+            for path, node in ((step.path, step.remote), *step.directories)
+            if (at := places.get(path))
+        }
+        await _make_durable(*places.values())
+        self._record.put(agreed)
+        self._record.put_times(dict.fromkeys(agreed, Times(0, None)))
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local

@@ -10,7 +10,7 @@ from tenfold.base.tasks import stop, until_one_ends
 from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES
 from tenfold.client.directory.concurrency import NAMES_AT_ONCE
 from tenfold.client.directory.entry import Kind
-from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import ConflictError, OutcomeUnknownError, OverloadedError, TenfoldError, UnavailableError
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.trees import above, is_within, parent_of
@@ -18,12 +18,13 @@ from tenfold.frontends.sync.trees import above, is_within, parent_of
 LANES = {
     "new": 24,
     "small": CALLS_AT_ONCE,
+    "fetches": 128,
     "large": 4,
     "removals": NAMES_AT_ONCE,
     "moves": NAMES_AT_ONCE,
     "changes": 8,
     "open": 16,
-    "times": 16,
+    "times": 64,
 }
 """Each kind of step has its own workers, so that a heap of new photos or open logs holds up no document's save."""
 LARGE_BYTES = 1 << 20
@@ -107,6 +108,15 @@ class Workers:
         """Whether this step was the last for its path, and neither side has changed since."""
         return step.path in self.failures and _essence(self.failures[step.path].step) == _essence(step)
 
+    @property
+    def shed(self) -> dict[str, Failure]:
+        """The failures for overload, which passes."""
+        return {path: one for path, one in self.failures.items() if isinstance(one.error, OverloadedError)}
+
+    def is_hopeless(self, step: Step) -> bool:
+        """Whether a single pass gives it up."""
+        return self.has_failed(step) and not isinstance(self.failures[step.path].error, OverloadedError)
+
     def keep_failures_of(self, steps: list[Step]) -> None:
         for path in self.failures.keys() - {step.path for step in steps}:
             del self.failures[path]
@@ -140,6 +150,8 @@ class Workers:
             return "small"
         if step.synced:
             return "changes"
+        if step.do is Do.FETCH and not step.local:
+            return "fetches"  # Their sizes are not known yet. Many at once share the reads of their directories.
         return "large" if step.local and step.local.size > LARGE_BYTES else "new"
 
     async def _serve(self, lane: str) -> None:

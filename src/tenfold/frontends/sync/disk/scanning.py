@@ -149,11 +149,13 @@ class LocalTree:
 
     def replaced_above(self, path: str) -> str | None:
         """The highest directory on the way that is not the one that was scanned, as after an unmount or `ln -s`."""
+        place = os.fspath(self.top)
         for at in reversed([*above(path)][:-1]):
             if not ((node := self.nodes.get(at)) and node.kind is Kind.DIRECTORY):
                 break
+            place = os.path.join(place, self._names.get(parent_of(at), _NO_NAMES).spelling(name_of(at)))
             with suppress(OSError):
-                found = os.lstat(place := self.on_disk(at))
+                found = os.lstat(place)
                 now, was = identity_of(place, found), node.identity
                 same = now == was or (footing_of(now) == footing_of(was) and not keeps_births(place))
                 if same and stat.S_ISDIR(found.st_mode):

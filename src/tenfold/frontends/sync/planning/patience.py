@@ -52,7 +52,8 @@ class Patience:
 
     def note_ended(self, step: Step) -> None:
         if step.do in (Do.FETCH, Do.ADD_LOCAL) and not step.local:
-            self._fetched[step.path] = math.inf  # It counts from the next scan, however late that comes.
+            for path in step.path, *(path for path, _ in step.directories):
+                self._fetched[path] = math.inf  # It counts from the next scan, however late that comes.
 
     def note_scan(self, missing: Iterable[str], names: int, began_at: float, now: float) -> None:
         self._missing = {path: self._missing.get(path, now) for path in missing}

@@ -132,6 +132,9 @@ class Step(NamedTuple):
     """What has left the folder with this directory."""
     is_replaced: bool = False
     """This directory has left the folder, and is moved only because another has its name."""
+    contents: tuple[tuple[str, Local], ...] = ()
+    directories: tuple[tuple[str, Remote], ...] = ()
+    """What is added together with this new directory: to the grid, or to the folder. See `new_trees.py`."""
 
 
 def plan(
