@@ -114,7 +114,7 @@ The sections below list every entry.
 - [The wire](wire.md)
 - [Connections on home lines](connections.md)
 - [A save with no handshake](no-handshake.md)
-- [Sessions that outlast minutes of silence](long-sessions.md)
+- [Sessions that outlast a longer silence](long-sessions.md)
 - [One socket, one timer, one record of a request](one-socket.md)
 - [Servers that nobody can call](closed-servers.md)
 - [Ten writes on one thin uplink](uplink.md)

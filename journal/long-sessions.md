@@ -1,4 +1,4 @@
-# Sessions that outlast minutes of silence
+# Sessions that outlast a longer silence
 
 ## The problem
 
@@ -21,7 +21,8 @@ So an opening costs a server two requests' time, and a device three. A request t
 | Cheaper openings | HPKE takes 74 µs and a signature 76, when warm. The rest is making a session's objects. No part is large |
 | Resuming by ticket | It saves only the cryptography, and is a second handshake to get right |
 | Keep every session longer | A closed server's router forgets its hole within a minute or so, and a stream holds a descriptor |
-| **Keep those that use only datagrams for ten minutes** | Chosen. At a call every 15 s, openings fall from 5% of requests to none. At one a minute they fall from 47% to under 0.01%, and at one in five minutes from 86% to 14% |
+| Keep those that use only datagrams for ten minutes | At a call every 15 s, openings fall from 5% of requests to none, and at one a minute from 47% to none. But the fault tests demand that a device at rest holds nothing after two minutes |
+| **Use those for 95 s** | Chosen. Openings fall from 5% to 0.2%, and from 47% to 21% |
 
 Those shares are calculated, and the gain was not timed on a large grid. A first call to each server still opens a session, so a short run shows little of it.
 

@@ -5,7 +5,7 @@ from collections import Counter
 from functools import partial
 from unittest import mock
 
-from tenfold.net.channel import KEPT_S, LONG_KEPT_S
+from tenfold.net.channel import KEPT_S
 from tests.net.test_sessions import LENGTHS, ask
 from tests.net.wire import reply_to, request, wired
 
@@ -67,6 +67,6 @@ async def test_every_request_ends_once_and_afterwards_all_works_and_nothing_is_h
         patience_s = 2 * link.known.round_trip.probe_s  # The socket may still be stuck, and the server was slow.
         assert await ask(wire, link) < 2 + patience_s
         assert await ask(wire, link, 100_000, 100_000) < 5
-    await asyncio.sleep(LONG_KEPT_S + KEPT_S)
+    await asyncio.sleep(2 * KEPT_S)
     assert not (host.calls._members or host.calls._streams or host.calls._sockets or host.calls._timer)
     assert not (host.downlink.small._inside or host.downlink.large._inside)

@@ -287,7 +287,7 @@ async def test_a_server_frees_the_session_of_a_caller_that_has_vanished(wire):
 
 
 @wired()
-async def test_a_session_of_datagrams_outlasts_minutes_of_silence_and_is_then_freed(wire):
+async def test_a_session_of_datagrams_outlasts_a_longer_silence_and_is_then_freed(wire):
     (link,), (server,) = wire.device(), wire.servers
     for _ in range(3):
         assert await ask(wire, link) < 0.06
@@ -305,7 +305,7 @@ async def test_a_resting_session_that_has_made_way_costs_its_caller_one_round_tr
         await ask(wire, link)
         await asyncio.sleep(10)
         await ask(wire, other := wire.device()[0])
-        await asyncio.sleep(2 * KEPT_S)
+        await asyncio.sleep(KEPT_S + 10)
         assert server.closed == 1
         assert await ask(wire, other) < 0.06 < await ask(wire, link) < 0.12
     assert (len(server.served), wire.sent["sessions"]) == (4, 3)
