@@ -25,6 +25,7 @@ from compare import load
 import tenfold
 from tenfold.grid import processes
 from tenfold.grid.layout import Layout
+from tenfold.protocol.wire.group_messages import Seen
 from tenfold.protocol.wire.messages import Look, Report
 
 CHUNKS, FILES, RATE = 4096, 16, 33
@@ -56,9 +57,14 @@ async def measure(layout, pids, options):
             for reply in await asyncio.gather(*(link.ask(look, 10) for link in links)):
                 bare.require(isinstance(reply, Report) and bool(reply.data) == bool(look.count), "a read failed")
 
+        async def poll(number):
+            request = grid.peers.groups.known(files[number].cap.index).request()
+            replies = await asyncio.gather(*(link.ask(request, 10) for link in links))
+            bare.require(all(isinstance(reply, Seen) for reply in replies), "a poll failed")
+
         await load(save, FILES, 4 * FILES * bare.PLACES, 0)
         await asyncio.sleep(options.settle)
-        for row, operate in ("save", save), ("read", read):
+        for row, operate in ("save", save), ("read", read), ("poll", poll):
             await load(operate, FILES, 2 * RATE, RATE)
             before, count = used_us(pids), round(options.seconds * RATE)
             await load(operate, FILES, count, RATE)
