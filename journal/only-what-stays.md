@@ -104,6 +104,8 @@ And with only the regular tick, seven locks took over 6 s.
 ## What is left
 
 With no rival, an edit that only four hold and three more have heard of is still shown after 3 s, or three full disks would hide it. Liars among the four can take that back.
+No round among the holders helps, since three liars among four leave one share. Asking for seven shares is a change of one word, and we tried it: files whose edits had failed on four full disks became unreadable with nobody lying,
+and so did a large edit until five returning holders had fetched it. That was 8 of 176 nearby tests.
 
 ## Wrong guesses
 

@@ -49,6 +49,19 @@ def test_the_search_finds_no_such_answers_if_a_save_took_nine_acknowledgements(m
     assert not any(heard.short for heard in undecidable(7, liars=3))
 
 
+def test_four_shares_among_seven_answers_can_be_neither_passed_over_nor_shown_safely():
+    """The silent three may have made it a save. And three of the four may lie, which leaves one share."""
+    heard = Heard(4, 0, 3)
+    assert not may_pass_over(heard, liars=0)
+    assert min(in_time for in_time, _ in deciding.worlds(heard, liars=3)) < deciding.NEEDED_SHARES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four honest holders and three full disks look the same")
+def test_what_is_shown_from_four_shares_stays_although_three_of_them_lie():
+    shown, later = chosen("12 12 12 12 1d 1d 1d", overdue=True), chosen("1 1 1 1 1 1 1", overdue=True)
+    assert (shown, later) != (V2, V1)
+
+
 def test_one_round_of_fences_survives_three_faults_and_no_rule_survives_four():
     assert fencing.is_safe(fencing.rule, faults=3) and not fencing.is_safe(fencing.three_make_a_base, faults=3)
     assert (fencing.undecidable(faults=3), fencing.undecidable(faults=4)) == ([], [fencing.Heard(6, 4)])

@@ -14,7 +14,7 @@ from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
-from tests.simulation.test_fences import empty
+from tests.simulation.test_fences import empty, raced
 from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_refused_edits import taken_by_two_and_refused_by_five
 from tests.simulation.test_staying import unfinished
@@ -54,6 +54,15 @@ async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file
     for server in hand.holders[10 - away :]:
         server.kill()
     starved.release()
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) is not None
+
+
+@known("the tenth may have a lock, so the fences cannot move to the rival's write")
+@simulated(converges=False)
+async def test_a_rivals_write_that_has_raced_the_fences_is_shown_while_one_holder_is_away(world):
+    file, hand = await raced(world, 5)
+    hand.holders[0].kill()
     await asyncio.sleep(30)
     assert await read_afresh(world, file.cap) is not None
 
