@@ -559,6 +559,18 @@ async def test_a_first_edit_by_cap_is_not_applied_again_by_path_after_its_whole_
     assert await ledger.text("ledger") == b"s"
 
 
+@simulated(converges=False)
+async def test_no_count_is_left_out_where_a_directory_with_many_has_had_two_names(world):
+    ledger, programs = await in_directories(world), [f"till{number}:1" for number in range(13)]
+    file = ledger.till.grid.file((await ledger.open()).cap)
+    for program in programs:
+        await ledger.pay(program, file)
+    await renew_directories(ledger, "shop/logs shop/old", "shop/old old")
+    for program in programs:
+        with pytest.raises(ConflictError):
+            await ledger.pay(program)
+
+
 @pytest.mark.parametrize("obstacle", ["many files", "many counts", "outage"])
 @simulated(converges=False)
 async def test_first_edits_need_a_cap_where_a_directory_has_left_whose_counts_were_not_all_noted(world, obstacle):

@@ -77,7 +77,7 @@ class _Census:
         counts, names = None, noting_name(entry).former_names
         with suppress(TenfoldError):  # What cannot be read can still be moved.
             counts = await self._inside(entry, entry.cap)
-        if counts is None or len(counts) > _MAX_DEPARTED_COUNTS:
+        if counts is None or len(counts) * len(names) > _MAX_DEPARTED_COUNTS:
             salt = self._session.peers.host.random.randbytes(SALT_BYTES)
             counts = {key_of(_EVERY_PROGRAM, salt): salt}
         return {_salted(name, count): salt for name in names for count, salt in counts.items()}
