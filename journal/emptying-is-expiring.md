@@ -20,7 +20,7 @@ In 3 of 60 random histories of racing and killed commands, something came back. 
 **A wrong turn.** The first version repeated its walk while it saw rows that a killed emptying had left, and gave up after five: a freed row is dropped by a later chore. It now waits for that.
 
 **A hole in the fingerprint.** A random test saved as many bytes as the file had, on a stand-in for the grid that keeps no times, and the save was deleted. A real program can do the same with `replace(mtime_ns=…)`, and expiry had that hole too.
-A save whose given time does not advance now leaves its number in the header, and the fingerprint counts that. Moving such a time on by 1 µs would not do, since a second save could set it back. `unshare` drops the mark, so such a removed file then comes back needlessly.
+A save whose given time does not advance now leaves its number in the header, and the fingerprint counts that. Moving such a time on by 1 µs would not do, since a second save could set it back. At first `unshare` and a deletion by cap dropped the mark, and release 0.7.0 does not count it. Each made a removed file come back that nobody had saved to. So copies and deletions now carry it, and it is written only under `protocol-6`.
 
 **What is left.** The two cases still confirm a save that lies in the trash until it expires or is emptied. `trash restore` brings it back sooner.
 

@@ -1,5 +1,6 @@
 """Emptying a trash deletes nothing that was saved after its removal, however the two meet."""
 
+import asyncio
 import itertools
 import math
 import random
@@ -8,10 +9,13 @@ from contextlib import suppress
 import pytest
 
 from tenfold.client.directory.trash.emptying import SavedInTrashError
-from tenfold.errors import NotFoundError, RefusedError
+from tenfold.errors import NotFoundError, OutcomeUnknownError, RefusedError
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tests.members.household import Household
 from tests.members.test_trash_histories import History, WholeWalk
 from tests.versions.helpers import on_device, tree
+from tests.versions.test_keeping import publish
 
 FIRST = "mkdir d", "put d/f first", "put old text", "rm old"
 REMOVALS = [("rm d/f",), ("rm-r d",), ("rm d/f", "rm d")]
@@ -109,3 +113,35 @@ async def test_a_late_save_that_keeps_the_size_and_the_time_comes_back(world, gr
     with pytest.raises(SavedInTrashError):
         await root.empty_trash()
     assert await (await (root / "d/f").open()).read() == b"later"
+
+
+@pytest.mark.parametrize("removed", ["d/e", "d/e/f"])
+@pytest.mark.parametrize("then", ["unshare", "delete"])
+@on_device(converges=False)
+async def test_a_file_that_was_backdated_before_its_removal_does_not_come_back(world, grid, removed, then):
+    file = await ((root := await tree(grid, "d/e/f")) / "d/e/f").open()
+    await file.replace(b"first", mtime_ns=10**18)
+    await (root / removed).remove(recursive=True)
+    await ((root / "d").unshare() if then == "unshare" else file.delete())
+    await root.empty_trash()
+    assert not await (root / removed).find()
+
+
+@on_device(converges=False, protocol_6=False)
+async def test_no_save_is_marked_while_devices_that_would_not_count_that_may_remove_it(world, grid):
+    file = await grid.create(b"first")
+    assert not Header.parse((await file.replace(b"later", mtime_ns=10**18)).header).section(Tag.BACKDATED)
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="giving its name back needs room")
+@pytest.mark.usefixtures("no_notices")
+@on_device(converges=False)
+async def test_a_late_save_can_be_deleted_far_over_quota(world, grid):
+    file = await ((root := await tree(grid, "f")) / "f").open()
+    await (root / "f").remove()
+    await file.replace(bytes(3_000_000))
+    await publish(world, grid, quotas={grid.peers.key: 100_000})
+    await asyncio.sleep(30)
+    with suppress(SavedInTrashError):
+        await root.empty_trash()
+    await (root / "f").remove(final=True)

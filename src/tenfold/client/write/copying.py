@@ -19,4 +19,4 @@ async def copy_content(version: Snapshot, draft: Draft) -> None:
                 await (draft.write(draft.size, part) if part.strip(b"\0") else draft.truncate(draft.size + len(part)))
     except FetchError as error:
         raise error.about(None) from None
-    draft.modified_us = version.header.modified_us
+    draft.take_time_of(version.header)

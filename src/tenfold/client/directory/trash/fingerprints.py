@@ -26,12 +26,11 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import LATE_US
 from tenfold.client.read.snapshot import Stat
-from tenfold.client.write.draft import Draft
+from tenfold.client.write.draft import Draft, marked_ns
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
-from tenfold.format.statements import Header
 
 UNKNOWN = 1
 """For what was out of reach at its removal. Nothing matches it, so the entry comes back rather than lose any work."""
@@ -149,9 +148,7 @@ async def unless_changed(row: Entry, draft: Draft) -> None:
 
 
 def _saved(stamp: Stamp, stat: Stat) -> Stamp:
-    """A program may give a save the time of the one before."""
-    backdated = int.from_bytes(Header.parse(stat.header).section(Tag.BACKDATED)[-4:]) if stat.header else 0
-    return stamp._replace(size=stat.size, saved_ns=stat.modified_ns + backdated) if stat.size else stamp
+    return stamp._replace(size=stat.size, saved_ns=marked_ns(stat)) if stat.size else stamp
 
 
 async def _undeleted(session: Session, stamps: dict[Stamp, Entry], seen: Seen) -> dict[Stamp, Entry]:
