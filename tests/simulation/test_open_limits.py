@@ -1,10 +1,12 @@
 """Bugs of saving and reading that are known and open. docs/known-issues.md lists each."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.errors import TenfoldError
+from tenfold.protocol.file import fences
 from tenfold.protocol.file.reading import Verdict, choose
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
@@ -202,3 +204,19 @@ async def test_seven_holders_save_although_the_rest_of_a_larger_grid_is_down(wor
 async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_while_three_are_away(world):
     file, _ = await taken_by_two_and_refused_by_five(world)
     assert await read_afresh(world, file.cap) == b"_"
+
+
+@known("holders of release 0.7.0 fence but do not lock, and three findings are one too few")
+@simulated(converges=False, protocol_6=False)
+async def test_an_unfinished_save_is_read_while_three_holders_are_yet_to_upgrade_and_one_is_down(world):
+    def with_locks(state, *arguments, original=fences.with_locks):
+        return state if asyncio.get_running_loop().name in older else original(state, *arguments)
+
+    file, hand, _, starved = await unfinished(world, 6)
+    older = {server.name for server in hand.holders[:3]}
+    world.patches.enter_context(mock.patch.object(fences, "with_locks", with_locks))
+    assert all([await hand.claim(server, 1000) for server in hand.holders])
+    hand.holders[9].kill()
+    starved.release()
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) == b"shown"
