@@ -113,6 +113,17 @@ async def test_random_histories(seed):
     assert history.saved <= {*(await history.look())[0].values()}
 
 
+@pytest.mark.parametrize("seed", range(20))
+async def test_emptying_brings_nothing_back_where_no_commands_have_raced(seed):
+    home = await Household.make("mkdir a/b", "mkdir c", "put a/f 1", "put a/b/g 2", seed=seed)
+    history = History(home)
+    for _ in range(20):
+        await home.run(history.pick(*await history.look()))
+    live, _ = await history.look()
+    await home.do("empty .")
+    assert await history.look() == (live, [])
+
+
 async def restore_everything(history):
     for _ in range(100):
         history.home.world.now_s += 60

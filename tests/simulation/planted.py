@@ -66,7 +66,8 @@ BUGS = {
     "read-from-three": together(swap("protocol.file.reading.READ_QUORUM", 3), _NO_POLL),
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "no-record-of-grants": together(  # Fences would make up for it, so readers do not ask for those either.
-        swap("protocol.file.grants.noted", nothing), swap("protocol.file.locks.is_locked", lambda *_: True)
+        swap("protocol.file.grants.noted", nothing),
+        edit("protocol.file.reading._stays", "one.claimed <= header.sequence", "True"),
     ),
     "acknowledge-before-fsync": together(
         swap("store.store.Store.durable", agree), swap("store.store.Store.when_durable", lambda _, __, then: then(None))
