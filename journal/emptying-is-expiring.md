@@ -17,6 +17,8 @@ What has changed gets its name back, with all that leads to it. The command empt
 **What it costs.** Emptying reads each entry's files once or twice more. A tree that nobody could read at its removal has no fingerprint, so it comes back too, and takes `rm -r --final`.
 In 3 of 60 random histories of racing and killed commands, something came back. So does a file that a program on a mount has written to after its removal there, as it did at expiry.
 
+A tester found that this can leave a member stuck: far over quota there is no room to give a name back, and a file that cannot be read cannot be judged. The error then names the entry and `trash empty --force`, which deletes as the command used to.
+
 **A wrong turn.** The first version repeated its walk while it saw rows that a killed emptying had left, and gave up after five: a freed row is dropped by a later chore. It now waits for that.
 
 **A hole in the fingerprint.** A random test saved as many bytes as the file had, on a stand-in for the grid that keeps no times, and the save was deleted. A real program can do the same with `replace(mtime_ns=…)`, and expiry had that hole too.

@@ -9,10 +9,11 @@ from contextlib import suppress
 import pytest
 
 from tenfold.client.directory.trash.emptying import SavedInTrashError
-from tenfold.errors import NotFoundError, OutcomeUnknownError, RefusedError
+from tenfold.errors import NotFoundError, RefusedError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tests.members.household import Household
+from tests.members.test_missing_disks import missing
 from tests.members.test_trash_histories import History, WholeWalk
 from tests.versions.helpers import on_device, tree
 from tests.versions.test_keeping import publish
@@ -133,15 +134,27 @@ async def test_no_save_is_marked_while_devices_that_would_not_count_that_may_rem
     assert not Header.parse((await file.replace(b"later", mtime_ns=10**18)).header).section(Tag.BACKDATED)
 
 
-@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="giving its name back needs room")
 @pytest.mark.usefixtures("no_notices")
 @on_device(converges=False)
-async def test_a_late_save_can_be_deleted_far_over_quota(world, grid):
+async def test_a_late_save_that_has_no_room_to_come_back_stays_until_it_is_forced(world, grid):
     file = await ((root := await tree(grid, "f")) / "f").open()
     await (root / "f").remove()
     await file.replace(bytes(3_000_000))
     await publish(world, grid, quotas={grid.peers.key: 100_000})
     await asyncio.sleep(30)
-    with suppress(SavedInTrashError):
+    with pytest.raises(RefusedError, match=r"'f' may have been saved to.*--force"):
         await root.empty_trash()
-    await (root / "f").remove(final=True)
+    assert (await file.stat()).size == 3_000_000
+    await root.empty_trash(force=True)
+    with pytest.raises(NotFoundError):
+        await file.stat()
+
+
+async def test_a_file_that_may_be_on_missing_disks_stays_until_it_is_forced():
+    home, cap = await removed_without_notices(["rm d/f"])
+    with missing(home.world, cap):
+        error = await home.run("empty .")
+        assert "'d/f' may have been saved to" in str(error) and await home.trash() == ["d/f"]
+        await (grid := home.session()).path(home.top).empty_trash(force=True)
+        await grid.chores.close()
+        assert await home.trash() == []

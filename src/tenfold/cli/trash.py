@@ -23,6 +23,7 @@ def add_trash(parser: argparse.ArgumentParser) -> None:
     empty = verbs.add_parser("empty", help="delete for good all that 'list' shows")
     listing.add_argument("path", metavar="DIR", nargs="?", default=f"{HOME}:", help=f"{PLACE} (default: {HOME}:)")
     empty.add_argument("path", metavar="DIR", help=PLACE)
+    empty.add_argument("--force", action="store_true", help="also what may have been saved to since its removal")
     listing.add_argument("--json", action="store_true", help="print one JSON list")
     restore.add_argument("paths", metavar="PATH", nargs="+", help="CAP/name or alias:name, as it was")
     restore.add_argument("--all", action="store_true", help="also all that was removed from under it, at any time")
@@ -58,5 +59,5 @@ async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _empty(grid: Grid, arguments: argparse.Namespace) -> None:
-    await grid.path(arguments.path).empty_trash()
+    await grid.path(arguments.path).empty_trash(force=arguments.force)
     tell_what_is_held(grid)
