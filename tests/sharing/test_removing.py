@@ -282,3 +282,13 @@ async def test_the_last_persons_removal_is_not_forgotten_however_often_it_fails(
     await olga.append("home:team/ledger", "later")
     assert await bob.read("home:mine") == "team/ledger\n"
     assert not (await olga.people() or (await olga(lambda grid: grid.path("home:team").entry())).is_shared)
+
+
+@simulated()
+async def test_making_someone_a_writer_again_ends_their_unfinished_removal(world):
+    olga, _, bob = await office(world)
+    await killed_after(olga, lambda grid: grid.shares.remove("home:team", "bob"), 0.15)
+    assert [one.unfinished for one in await olga(lambda grid: grid.shares.given())] == [["bob"]]
+    await olga.share("home:team", bob, write=True)
+    assert [one.unfinished for one in await olga(lambda grid: grid.shares.given())] == [[]]
+    await bob.append("team:ledger", "bob")

@@ -35,6 +35,8 @@ def set_access(book: People, share: Share, name: str, access: Access | None) -> 
     """Rule 2."""
     if exceeds(share.people.get(name), access):
         share.stale[name] = book.serial
+    elif access == "write":  # No key is too much for them now.
+        share.stale.pop(name, None)
     _put(share, name, access)
 
 

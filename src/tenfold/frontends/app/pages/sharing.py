@@ -78,8 +78,10 @@ async def offer(visit: Visit) -> web.Response:
 
 
 @pages("POST", "share")
-async def share(visit: Visit) -> web.Response:
+async def share(visit: Visit) -> web.StreamResponse:
     """It gives out only what it can list and take back."""
+    if visit["person"].strip():  # Whoever has typed a name means that person's code.
+        return await people.add(visit)
     if not ((place := visit.place).names and is_own(await place.trail())):
         raise BadInputError("only a folder inside your own files can be shared")
     if visit["forget"]:
