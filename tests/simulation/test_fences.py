@@ -235,3 +235,22 @@ async def test_a_save_ends_that_race_while_holders_are_away(world, away):
     await asyncio.sleep(30)
     await (await world.device().open(file.cap)).append(b"!")
     assert await read_afresh(world, file.cap) == b"rival!"
+
+
+@pytest.mark.parametrize("ending", ["an eighth fence", "the feature"])
+@simulated(protocol_6=False)
+async def test_seven_unsure_fences_show_nothing_while_devices_that_heed_no_lock_may_save(world, ending):
+    """Such a device would build on the sleeper's write, if that reached the other three."""
+    file, holders, _ = await unsure(world)
+    unfenced = [world.hold(Look, sources=[server]) for server in holders[6:9]]
+    await asyncio.sleep(40)
+    assert (await fenced(world, file), await read_afresh(world, file.cap)) == (7, None)
+    unfenced[0].lift() if ending == "an eighth fence" else await world.enable_protocol_6()
+    await asyncio.sleep(40)
+    assert len(await read_afresh(world, file.cap) or b"") == 9
+
+
+@simulated(protocol_6=False)
+async def test_seven_fences_do_during_an_upgrade_if_four_knew_the_version_in_time(world):
+    file, *_ = await before_the_rivals_write(world, 7)
+    assert await read_afresh(world, file.cap) == b"shown"

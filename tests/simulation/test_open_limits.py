@@ -209,8 +209,8 @@ async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_whi
 @known("holders of release 0.7.0 fence but do not lock, and three findings are one too few")
 @simulated(converges=False, protocol_6=False)
 async def test_an_unfinished_save_is_read_while_three_holders_are_yet_to_upgrade_and_one_is_down(world):
-    def with_locks(state, *arguments, original=fences.with_locks):
-        return state if asyncio.get_running_loop().name in older else original(state, *arguments)
+    def with_locks(state, *arguments, original=fences.with_locks, **options):
+        return state if asyncio.get_running_loop().name in older else original(state, *arguments, **options)
 
     file, hand, _, starved = await unfinished(world, 6)
     older = {server.name for server in hand.holders[:3]}

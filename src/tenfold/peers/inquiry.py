@@ -21,6 +21,7 @@ from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.features import PROTOCOL_6
 from tenfold.protocol.wire.messages import Look, Refused, Report
 
 _NEW_SESSIONS_S = 0.0, 0.2
@@ -120,7 +121,10 @@ class Inquiry(Survey):
         """A holder's state, with the fence and the locks that the answers call for."""
         if wanted := self.to_fence():
             state = fences.put_up(state, *wanted, standing, self._heard())
-        return fences.with_locks(state, self._heard(), self.least_sequence) if self.complete else state
+        if not self.complete:
+            return state
+        is_upgrading = PROTOCOL_6 not in self.peers.groups.roster.features
+        return fences.with_locks(state, self._heard(), self.least_sequence, is_upgrading=is_upgrading)
 
     def widely_held(self, *, only_needed: bool) -> list[Header]:
         """The versions of which four witnesses have their shares, the likeliest winner of any twins first.

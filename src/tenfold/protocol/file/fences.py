@@ -17,12 +17,12 @@ the version late, and calls itself unsure.
 A fence only refuses writers, so it cannot lose a save. A slot's next holder inherits its fence and locks.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 
 from msgspec.structs import replace
 
-from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_ID, Claim, Header
 from tenfold.protocol.file import accept, grants, locks, reading, twins
 from tenfold.protocol.file.locks import Lock
@@ -93,7 +93,9 @@ def _may_move(state: FileState, fence: Fence, header: Header, answers: Sequence[
     return len(witnesses) == TOTAL_SHARES and not (has_lock or locks.may_be_locked_out(header, witnesses, known))
 
 
-def with_locks(state: FileState, answers: Sequence[Answer], least_sequence: int = 0) -> FileState:
+def with_locks(
+    state: FileState, answers: Sequence[Answer], least_sequence: int = 0, *, is_upgrading: bool = False
+) -> FileState:
     """Lock what four have locked, and what seven have fenced unless this holder knows of a write that leaves it out."""
     due, known = (
         locks.held_by(READ_QUORUM, (one for one in answers if one.counts)),
@@ -101,6 +103,8 @@ def with_locks(state: FileState, answers: Sequence[Answer], least_sequence: int 
     )
     choice = reading.choose(answers, more=False, overdue=True, least_sequence=least_sequence)
     header = choice.header if _is_lockable(choice, answers) else None
+    if header and is_upgrading and not _binds_older_writers(header, answers, known):
+        header = None
     if header and not any(locks.leaves_out(other, header.id, known) for other in state.headers()):
         due.append(Lock(header.id, max(one.claimed for one in answers if one.counts)))
     for lock in due:
@@ -112,6 +116,14 @@ def with_locks(state: FileState, answers: Sequence[Answer], least_sequence: int 
 def _is_lockable(choice: reading.Choice, answers: Sequence[Answer]) -> bool:
     is_next = choice.verdict in (Verdict.UNDECIDED, Verdict.FOUND)
     return bool(is_next and choice.header and reading.is_fenced_in(choice.header, answers))
+
+
+def _binds_older_writers(header: Header, answers: Sequence[Answer], known: Collection[Header]) -> bool:
+    """Release 0.7.0 heeds no lock, and builds on any write that three have. So none may exist, or reach three."""
+    fenced = [one for one in answers if one.counts and one.fenced == header.id]
+    in_time = sum(header.id not in (*one.late, *one.unheld, *one.unsure) for one in fenced)
+    has_no_rival = in_time >= READ_QUORUM and not any(twins.are_twins(header, other) for other in known)
+    return has_no_rival or reading.fences_for(header, fenced) > TOTAL_SHARES - NEEDED_SHARES
 
 
 def _with_lock(state: FileState, lock: Lock) -> FileState:

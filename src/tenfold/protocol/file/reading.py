@@ -390,7 +390,7 @@ def is_fenced_in(header: Header, answers: Sequence[Answer]) -> bool:
     if sum(one.fenced == header.id for one in latest) < WRITE_QUORUM:
         return False
     late = {one.server for one in latest if header.id in (*one.late, *one.unheld)}
-    return _fences(header, latest) >= WRITE_QUORUM and _is_backed(answers, header, late)
+    return fences_for(header, latest) >= WRITE_QUORUM and _is_backed(answers, header, late)
 
 
 def _is_backed(answers: Sequence[Answer], header: Header, late: set[bytes]) -> bool:
@@ -408,7 +408,7 @@ def _is_backed(answers: Sequence[Answer], header: Header, late: set[bytes]) -> b
     return len(backers) >= WRITE_QUORUM and len(backers - late) >= READ_QUORUM
 
 
-def _fences(header: Header, answers: Sequence[Answer]) -> int:
+def fences_for(header: Header, answers: Sequence[Answer]) -> int:
     """How many holders keep every rival out. A fence does not count against a version that was there before it."""
     claimed = max(answer.claimed for answer in answers)
     fenced = [answer for answer in answers if answer.is_fenced(header.id, claimed)]
