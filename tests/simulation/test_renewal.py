@@ -10,6 +10,7 @@ from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.server.server import Server
+from tenfold.store.checkpoint import checkpoint
 from tests.simulation.loop import Loop
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
@@ -118,3 +119,34 @@ async def test_a_new_holder_renews_its_slot_while_it_still_copies_shares(world):
     await world.until(lambda: copying)
     await revoke(world, [next(server for server in world.servers if server not in (leaver, *world.holders(file)))])
     await world.until(lambda: all(one.generation for one in view_on(holder, file).holders), 60)
+
+
+@simulated(servers=21, group_bits=0, seeds=range(2), converges=False)
+async def test_turns_that_take_many_seconds_do_not_overlap(world):
+    file = await world.device().create(b"")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    for server in world.servers:
+        server.request_cost_s = world.random.choice((0.03, 0.06, 0.12))
+        server.latency_s = 0.2
+    await revoke(world, [next(server for server in world.servers if server not in holders)])
+    async with asyncio.timeout(90):
+        while not is_renewed(world):
+            assert sum(server.standing(file).witness for server in holders) >= len(holders) - 1
+            await asyncio.sleep(0.1)
+    assert world.holders(file) == holders
+
+
+@simulated(servers=21, group_bits=0, converges=False)
+async def test_no_turn_waits_for_the_checkpoints_that_repair_needs(world):
+    async def slowly(parts):
+        await asyncio.sleep(60)
+        await checkpoint(parts)
+
+    await world.device().create(b"")
+    await asyncio.sleep(5)
+    world.patches.enter_context(mock.patch("tenfold.store.upkeep.checkpoint", slowly))
+    for server in world.servers:
+        server.server.store._parts._need_checkpoint()
+    await revoke(world, [next(server for server in world.servers if not server.server.membership.held())])
+    await world.until(lambda: is_renewed(world), 20)

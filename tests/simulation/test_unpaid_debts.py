@@ -101,3 +101,15 @@ async def test_a_stand_in_whose_sources_have_all_restarted_still_votes_on_new_fi
 def test_a_random_run_of_blackouts_loses_no_save_and_no_held_version():
     world, violations = blackouts.run_schedule(2)
     assert not violations, world.story()
+
+
+@simulated(servers=21, group_bits=0, seeds=range(2), converges=False)
+async def test_a_vacancy_does_not_go_to_a_replaced_stand_in_that_could_not_vote_early(world):
+    file, _, holders, (replaced, _), _ = await with_debtors(world, 2)
+    await replaced_early(world, file, [replaced, holders[2]])
+    replaced.start()
+    await asyncio.sleep(10)
+    holders[3].kill()
+    holders[4].kill()
+    await asyncio.sleep(30)
+    assert len({*world.holders(file)} - {replaced, *holders[:5]}) == 10

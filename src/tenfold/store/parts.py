@@ -120,6 +120,8 @@ class Parts:
         self.wanted_checkpoint = 0
         self.needed_checkpoint = 0
         """The last checkpoint that a change needs because it is not in the log."""
+        self.meta_checkpoint = 0
+        """The same for a meta value."""
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
         """About what changed rows and meta values will add to the catalog."""
@@ -308,7 +310,7 @@ class Parts:
         if logged:
             self.log.append_meta(key, value, size)
         else:
-            self._need_checkpoint()
+            self.meta_checkpoint = self._need_checkpoint()
 
     def apply_meta(self, key: bytes, value: bytes | None) -> None:
         if key not in self.changed_meta:

@@ -364,7 +364,7 @@ class Duty:
     def _renew(self) -> Task | Rest:
         if (wait_s := self._renewal.schedule(self._now)) is not None:
             self._actions.append(do.Wake(wait_s))
-        turn = self._renewal.consider(self._conditions.silence, self._now)
+        turn = self._renewal.consider(self._conditions.silence, self._now, self._conditions.grace_s)
         match turn.next:
             case Next.REST | Next.WATCH:
                 return self._finish(turn.rest_s, is_watching=turn.next is Next.WATCH)
@@ -378,7 +378,7 @@ class Duty:
                 )
 
     def _if_sound(self, then: Stage) -> Task | Rest:
-        return then() if self._renewal.is_sound(self._answers) else self._finish(math.inf, is_watching=True)
+        return then() if self._renewal.is_sound(self._answers, self._now) else self._finish(math.inf, is_watching=True)
 
     def _renew_tenure(self) -> Task:
         self._renewal.take_turn()

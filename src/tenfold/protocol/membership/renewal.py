@@ -1,7 +1,7 @@
 """Moving a group to a new generation, which takes the power from retired and revoked keys. See `certificates.py`.
 
 A holder's word does not count while it renews its tenure. So holders take turns, and only in a sound group. The view
-shows whose turn it is.
+shows whose turn it is, and the next does not begin while one is under way. On busy servers that can take many seconds.
 """
 
 import enum
@@ -13,10 +13,12 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.seating import Answers, Seating
-from tenfold.protocol.membership.silence import Silence
+from tenfold.protocol.membership.silence import LATE_S, Silence
 
 TURN_S = 3.0
 """How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
+_TURN_GRACES = 3
+"""It takes a poll and signatures to begin one, and each of those may take a poll."""
 PACE_S = 1.0
 """Each slot begins this long after the one before."""
 GROUP_S = 4.0
@@ -47,6 +49,9 @@ class Renewal:
     def __init__(self, seat: Seating) -> None:
         self._seat = seat
         self._due_since = math.inf
+        self._awaited: tuple[int, float] | None = None
+        """The slot that should begin next, and since when."""
+        self._passed_over: set[int] = set()
         self._generation = 0
         self._begins_at = -math.inf
 
@@ -56,10 +61,10 @@ class Renewal:
         if generation <= max(self._generation, min(holder.generation for holder in seat.view.holders)):
             return None
         wait_s = delay_s(seat.group, len(seat.book.roster.placement.servers))
-        self._generation, self._begins_at = generation, now + wait_s
+        self._generation, self._begins_at, self._passed_over = generation, now + wait_s, set()
         return wait_s
 
-    def consider(self, silence: Silence, now: float) -> Turn:
+    def consider(self, silence: Silence, now: float, grace_s: float = 0.0) -> Turn:
         seat = self._seat
         view, generation = seat.view, seat.generation
         if now < self._begins_at and seat.slot not in seat.unrenewed(now)[0]:  # If it is, it has heard late.
@@ -72,21 +77,39 @@ class Renewal:
             self._due_since = math.inf
             return Turn(Next.WATCH if seat.slot in queue else Next.REST)
         self._due_since = min(now, self._due_since)
-        # The pace must not use up the wait for those ahead, or slow turns would overlap and leave too few witnesses.
-        waited_s = now - self._due_since - (PACE_S * seat.slot if queue is due else 0.0)
-        if waited_s < 0:
-            return Turn(Next.REST, -waited_s)
-        if waited_s < TURN_S * queue.index(seat.slot):
-            return Turn(Next.REST, PACE_S)
+        turn_s = TURN_S + _TURN_GRACES * grace_s
         if queue is not due:
-            return Turn(Next.POLL_AND_HAND_OVER)
+            is_first = now >= self._due_since + turn_s * queue.index(seat.slot)
+            return Turn(Next.POLL_AND_HAND_OVER) if is_first else Turn(Next.REST, PACE_S)
+        if seat.is_others_turn(now):
+            self._awaited = None
+            return Turn(Next.REST, PACE_S / 2)
+        if self._waits_for(queue[: queue.index(seat.slot)], turn_s, now) and not seat.has_missed_turn(now):
+            return Turn(Next.REST, PACE_S / 2)
+        if (early_s := self._due_since + PACE_S * seat.slot - now) > 0:
+            return Turn(Next.REST, early_s)
         # A turn that has just ended well shows the group sound, unless another is still under way.
         settled = sum(view.bids[slot].tenure.rank == view.holders[slot].rank for slot in present)
-        follows = len(due) < len(present) == settled and now < seat.moved_at + TURN_S
+        follows = len(due) < len(present) == settled and now < seat.moved_at + TURN_S and grace_s < LATE_S
         return Turn(Next.RENEW if follows else Next.POLL_AND_RENEW)
 
-    def is_sound(self, answers: Answers) -> bool:
+    def _waits_for(self, ahead: list[int], turn_s: float, now: float) -> bool:
+        """Each of those gets its time once, when it is the next."""
+        for slot in ahead:
+            if slot not in self._passed_over:
+                if not self._awaited or self._awaited[0] != slot:
+                    self._awaited = slot, max(now, self._due_since + PACE_S * slot)
+                if now < self._awaited[1] + turn_s:
+                    return True
+                self._passed_over.add(slot)
+        return False
+
+    def is_sound(self, answers: Answers, now: float) -> bool:
+        """A turn whose last step has failed looks finished in the view, but its holder has to catch up again."""
         seat = self._seat
+        lately = (answers.get(seat.holders[slot]) for slot in seat.turns(now))
+        if any(seen and not (seen.witness or seen.debt) for seen in lately):
+            return False
         witnesses = sum(seen.witness for seen in quorum.holders_among(seat.view, answers).values())
         return seat.witness and witnesses >= WRITE_QUORUM and seat.could_publish(answers)
 

@@ -22,6 +22,8 @@ Answers = Mapping[bytes, Seen]
 
 RENEWAL_S = 90.0
 """Once seven slots have been renewed, the others' holders get this long. Their turns come within a third of it."""
+SLOW_TURN_S = 30.0
+"""The longest that others wait for a holder which has begun to renew its slot. It may be a liar that never ends."""
 _NO_DEBT = {"debt": None, "owed": Lineage(), "had_kept": False}
 
 
@@ -111,6 +113,7 @@ class Seating:
         """When a slot last changed hands, or its holder began a new tenure."""
         self.era_began_at = -math.inf
         self._renewed_at = now
+        self._turn_ends_at = [-math.inf] * TOTAL_SHARES
         self.rests = [succession.Rest()] * TOTAL_SHARES
         self.informed = False
         self.polled_in = -1
@@ -222,6 +225,15 @@ class Seating:
         slots = [slot for slot, holder in enumerate(self.view.holders) if holder.generation < renewed]
         return slots, self._renewed_at + RENEWAL_S - now if slots else math.inf
 
+    def turns(self, now: float) -> list[int]:
+        """The other slots that have lately had their first bid in a generation. None if this one can wait no longer."""
+        others = (slot for slot, ends_at in enumerate(self._turn_ends_at) if now < ends_at and slot != self.slot)
+        return [] if self.has_missed_turn(now) else list(others)
+
+    def is_others_turn(self, now: float) -> bool:
+        """Whether one of those still has no vote, as far as the view shows."""
+        return any(self.view.bids[slot].tenure.rank != self.view.holders[slot].rank for slot in self.turns(now))
+
     def has_missed_turn(self, now: float) -> bool:
         """Unless this server renews its slot now, that goes to a stand-in which has none of its shares."""
         slots, left_s = self.unrenewed(now)
@@ -300,6 +312,8 @@ class Seating:
         if is_renewed := _renewed_to(view) > _renewed_to(before):
             self._renewed_at = now
         for slot, key in enumerate(view.servers):
+            if view.bids[slot].tenure.generation > before.bids[slot].tenure.generation:
+                self._turn_ends_at[slot] = now + SLOW_TURN_S
             # A holder that outbids a rival starts a rest too, or the two could go on outbidding each other.
             if key != before.servers[slot] or before.bidders[slot] != key == view.bidders[slot]:
                 self.rests[slot] = self.rests[slot].after_move(now)

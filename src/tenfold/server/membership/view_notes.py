@@ -61,7 +61,7 @@ class ViewNotes:
             while await self._changed.wait():
                 self._changed.clear()
                 views, self._unwritten = self._unwritten, {}
-                await store.sync()  # A note must not be ahead of the data folder.
+                await store.sync_meta()  # A note must not be ahead of the data folder.
                 try:
                     for group, view in views.items():
                         await self._disk.run(partial(self._write, group, framed(view)))
