@@ -113,6 +113,7 @@ class Parts:
         self.changed_meta: dict[bytes, bytes | None] = {}
         """Since the last checkpoint began."""
         self.checkpoints = volume.watermark(0)
+        volume.are_steps_awaited = self.checkpoints.is_awaited
         self.freed = volume.watermark(0)
         """The last checkpoint after which dead packs have been removed."""
         self.wanted_bytes = 0

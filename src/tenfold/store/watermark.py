@@ -25,6 +25,9 @@ class Watermark:
         self._waiters: list[tuple[int, Waiter]] = []
         self._error: StoreError | None = None
 
+    def is_awaited(self) -> bool:
+        return bool(self._waiters)
+
     def when(self, target: int, waiter: Waiter) -> None:
         if self.value >= target:
             waiter(None)
