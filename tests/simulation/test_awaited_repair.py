@@ -10,6 +10,7 @@ from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.wire.messages import Look
 from tenfold.server.serving.shares import Need
 from tenfold.store.arm import Urgency
+from tenfold.store.checkpoint import checkpoint
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_laggards import missed_by
 from tests.simulation.world import simulated
@@ -64,3 +65,22 @@ async def test_a_restarted_holder_gets_the_rows_that_it_has_missed_ahead_of_repa
         keep_busy(server)
     returning.start()
     await world.until(lambda: returning.server and returning.server.membership.ready, 3)
+
+
+@simulated(converges=False)
+async def test_a_save_does_not_wait_for_a_checkpoint_on_holders_that_have_just_rebuilt_their_shares(world):
+    async def slowly(parts):
+        await asyncio.sleep(60)
+        await checkpoint(parts)
+
+    laggards, others = world.servers[:3], world.servers[3:]
+    for server in laggards:
+        server.kill()
+    file = await created(world, world.random.randbytes(2 << 20))
+    world.patches.enter_context(mock.patch("tenfold.store.upkeep.checkpoint", slowly))
+    world.calm()
+    await asyncio.sleep(20)
+    for server in laggards:
+        assert not (await server.state(file.cap.index)).copies[-1].missing
+    others[0].kill()
+    await asyncio.wait_for(file.write(0, b"needs one of them"), 2)

@@ -81,6 +81,11 @@ class Patch:
         self._parts |= dict.fromkeys(tree.cover(run.first, run.count), _Part(run.leaves, data))
         self._found |= ChunkSet.of([(run.first, run.count)])
 
+    async def sync(self) -> None:
+        """Before a copy takes what is staged. Otherwise every reply about its file would wait for a checkpoint."""
+        if self._staged:
+            await self._shares.store.sync_staged(self._staged)
+
     async def fit(self, header: Header, share: int, sources: Sequence[Copy], wanted: ChunkSet) -> Fit:
         """Walk down a version's tree toward the `wanted` chunks, and take all of them that are at hand.
 

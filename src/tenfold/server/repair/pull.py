@@ -299,4 +299,5 @@ class Pull:
             if small:  # Its parts are in memory, where those of many waiting jobs would add up.
                 self._patch.close()
             raise
+        await self._patch.sync()
         return tree.merge(lost)
