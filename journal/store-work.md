@@ -69,3 +69,8 @@ A wrong guess: that a closed loop of edits would show the checkpoints' gain. A s
 Large saves had forced a checkpoint, and so had made the catalog large at once. Without that, a store in its first minute had a catalog of three cells, and the audit's
 ten flipped bits in each mirror destroyed it on eight servers of ten. They started empty, although their logs had everything. Replaying a log without a catalog was considered, and
 needs a proof that the lost catalog had no rows. Instead, the first label of a generation now has eight spares, which costs a new store 16 kB.
+
+## Opening a full store
+
+On a large grid, a server's cards for history shared a few dozen buckets, so each look-up searched 190 kB. They are now in a sorted table: a look-up takes 5 microseconds in place of 40, and opening them 0.2 s in place of 1.2.
+A start also checks only those cells of the log that belong to frames it wants. With 222,000 shares, opening the store fell from 1.65 to about 1.3 s, on a busy machine.

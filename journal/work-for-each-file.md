@@ -130,8 +130,8 @@ These are single runs again, two at a time, on a host that withheld two to three
 
 On 14 cores, more saves were slow after the return than in the earlier run: 54, against 8. On six, far fewer failed, but
 mostly because they now wait: the median was 11 to 26 s until the run ended, and only 267 votes were back by then. On hard
-disks, saves failed only *after* the return. Some had six confirmations, and five reads found their file undecided. We
-have not found out why.
+disks, saves failed only *after* the return. Some had six confirmations, and five reads found their file undecided.
+[The repairs that they needed waited at the disks](bugs/awaited-repair-queued-at-the-disk.md).
 
 ## The limit, and what stands in the way
 
