@@ -29,6 +29,21 @@ A merged fetch is an ordinary `Fetch` with a list of places, so servers count an
 **The target of 600 with a p99 of 0.5 s is missed.** It needs under 1,667 µs for a pair, and a margin. The process was only 64 to 76% busy, so the edits also wait for something that we have not found.
 It is not the protocol: in the simulator, where processors take no time, the same load on 64 MiB settles at a p99 of 195 ms for edits and 130 for reads.
 
+### The second limit
+
+The simulator had been given 64 MiB. With 128 it showed the first of these at once, and a timeline of a real process's queues showed the others.
+
+| Cause | Cure |
+|---|---|
+| The file has 32,767 inner nodes, and at 25,000 the device forgot every proof, about every 2 s. Each queued edit then lost the chunks that it had fetched | It forgets the quarter that was proved longest ago. The simulated slowest edit of a second fell from up to 0.35 s to 0.21 |
+| Only the first 256 edits of a queue fetched ahead. Beyond that each batch fetched after the one before had left | An edit fetches when it becomes one of those 256 |
+| One holder that was catching up ended all merging. So did the end of the lag, while thousands of requests still waited for the line | That holder is passed over, and merging lasts as long as such a queue |
+| A merged fetch that failed was repeated by each of its callers | They share its failure, unless it met damage |
+| A batch whose first edit was still fetching left with that edit alone, and took one of four places | In a process that lags it waits for that fetch, which brings the next edits' chunks too |
+
+With the first two cures, and 64 places in a fetch that collects for 20 ms, one run on a quiet machine served 431 edits a second against 275, at 1,468 µs a pair against 2,987. Python's collector took a fifth of that time, mostly for the backlog's own objects.
+A server reads a fetch's places one after another, and on a busy machine 64 took most of a second. So a fetch now has up to 32.
+
 ## An upload that sent 3.8 times its size
 
 A large save sends one stripe in place of ten shares once its line has proved to be full. A process that seldom runs never fills its line, so it sent shares throughout, which also cost it the most processor time.

@@ -9,6 +9,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.refusal import Refusal
 from tenfold.format.tree import EMPTY
+from tenfold.peers import known_tree
 from tests.format import reference
 from tests.refusals import flipped, refused
 
@@ -162,3 +163,18 @@ def test_noted_children_lead_from_the_root_to_every_proved_node_and_to_no_other(
     found = tree.find(children, {top: root}, [*whole, (top[0] + 1, 0), (0, 1 << 70), (0, -1)])
     assert proved.items() <= found.items() <= whole.items()
     assert all(found[node] == EMPTY for node in found.keys() - proved.keys())
+
+
+def test_a_known_tree_that_is_full_keeps_the_paths_that_were_proved_last(monkeypatch):
+    def prove(chunk):
+        tiling = {node: whole[node] for node in [(0, chunk), *tree.around([(chunk, 1)], 1024)]}
+        tree.fold(tiling, 1024)
+        known.add(tiling)
+
+    monkeypatch.setattr(known_tree, "MAX_NODES", 200)
+    known, whole = known_tree.KnownTree(), {(0, chunk): (chunk + 1).to_bytes(32) for chunk in range(1024)}
+    root = tree.fold(whole, 1024)
+    for chunk in range(1024):
+        prove(chunk)
+        recent = range(max(0, chunk - 100), chunk + 1)
+        assert all(known.find({(10, 0): root}, (0, at)) for at in recent) and len(known.children) <= 210

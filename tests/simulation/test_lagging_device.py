@@ -1,10 +1,13 @@
 """A process that lags shares surveys between a busy file's reads, and merges their fetches."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from tenfold.client.write.batcher import Batcher
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Reason
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Fetch, Look, Records
@@ -102,3 +105,38 @@ async def test_a_merged_fetch_of_the_wrong_shape_is_refused(world, count, places
     request = Fetch(file.cap.index, version, 0, places[0], count, places=places)
     reply = await file.device.run(peers.ask(peers.groups.holders(file.cap.index).servers[0], request, 5))
     assert reply.reason == Reason.MALFORMED
+
+
+@simulated()
+async def test_fetches_are_merged_although_one_holder_lacks_chunks(world):
+    def incomplete(end, number, body):
+        if end.local is world.servers[0] and kind_of(body) == messages.Report.__name__:
+            return messages.encode(replace(decode(end, body), incomplete=True))
+        return body
+
+    _, content, file = await busy_file(world)
+    world.servers[0].latency_s = 0.005
+    meddle(world, incomplete)
+    heard = listen(world, Fetch)
+    assert await read_all_over(file) == parts_of(content)
+    merged = [server for _, server, request in heard if request.places[1:]]
+    assert merged and world.servers[0] not in merged
+    incomplete.stop()
+
+
+@simulated()
+async def test_edits_far_back_in_a_long_queue_fetch_before_their_turn(world):
+    async def fetch_for(batcher, batch, original=Batcher.fetch_for):
+        unfetched.extend(edit for edit in batch.edits if not edit.fetching)
+        await original(batcher, batch)
+
+    file, unfetched = await world.device().create(bytes([1]) * 70 * CHUNK_BYTES), []
+    file = await world.device().open(file.cap)
+    await file.write(0, b"first")
+    with (
+        mock.patch.object(Batcher, "fetch_for", fetch_for),
+        mock.patch("tenfold.client.write.batcher._MAX_FETCHING", 8),
+        mock.patch("tenfold.client.write.line._MAX_BATCH", 8),
+    ):
+        await asyncio.gather(*(file.write(chunk * CHUNK_BYTES, b"edit") for chunk in range(10, 70)))
+    assert len(unfetched) <= 1 and (await file.read()).count(b"edit") == 60

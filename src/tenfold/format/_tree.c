@@ -287,13 +287,17 @@ static int put(PyObject *dictionary, PyObject *key, PyObject *value) {
 }
 
 static PyObject *note_children(PyObject *module, PyObject *args) {
-    PyObject *children, *tiling, *node, *own, *left, *right;
+    PyObject *children, *tiling, *node, *own, *left, *right, *known;
     int level;
     long long index;
     if (!PyArg_ParseTuple(args, "O!O!", &PyDict_Type, &children, &PyDict_Type, &tiling)) return NULL;
     for (Py_ssize_t place = 0; PyDict_Next(tiling, &place, &node, &own);) {
         if (!read_node(node, MAX_LEVEL, &level, &index) || !read_hash(own)) return NULL;
-        if (level && (left = hash_at(tiling, level - 1, 2 * index)) && !PyDict_Contains(children, own)) {
+        left = level ? hash_at(tiling, level - 1, 2 * index) : NULL;
+        if (left && (known = Py_XNewRef(PyDict_GetItemWithError(children, own)))) {
+            if (!PyDict_DelItem(children, own)) PyDict_SetItem(children, own, known);
+            Py_DECREF(known);
+        } else if (left) {
             char pair[2 * HASH] = {0};
             memcpy(pair, PyBytes_AsString(left), HASH);
             if ((right = hash_at(tiling, level - 1, 2 * index + 1))) memcpy(pair + HASH, PyBytes_AsString(right), HASH);

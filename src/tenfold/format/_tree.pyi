@@ -30,7 +30,7 @@ def root_of(nodes: list[Node], hashes: bytes, chunks: int, others: dict[Node, by
     """The same, adding nothing, for a tiling given as nodes in any order with their hashes, and any others."""
 
 def note_children(children: dict[bytes, bytes], tiling: dict[Node, bytes], /) -> None:
-    """Put the two hashes below each inner node of a folded tiling into `children`, under that node's hash."""
+    """Put the two hashes below each inner node of a folded tiling last in `children`, under that node's hash."""
 
 def find(children: dict[bytes, bytes], known: dict[Node, bytes], nodes: Iterable[Node], /) -> dict[Node, bytes]:
     """Those of the nodes that `children` leads to from the `known` ones, which gain the nodes on the way."""

@@ -32,6 +32,10 @@ class Strain:
             self._is_timing = True
             asyncio.get_running_loop().call_later(_TICK_S, self._tick, self._now() + _TICK_S)
 
+    def keep(self) -> None:
+        """The work that a lag has left behind is still waiting, though now for the line."""
+        self._until = self._now() + _REMEMBERED_S
+
     def _tick(self, due_at: float) -> None:
         self._is_timing = False
         self._late_ticks = self._late_ticks + 1 if self._now() > due_at + _LATE_S else 0
