@@ -116,3 +116,24 @@ async def test_a_transfer_that_waits_for_credit_leaves_a_later_chore_its_minimum
     await transfer(Chore.HISTORY)
     assert not waiting.done()
     await waiting
+
+
+@simulated(servers=0, converges=False)
+async def test_a_thousand_waiting_turns_are_not_all_looked_at_for_each_new_one(world):
+    def is_pressing():
+        looks["all"] += 1
+
+    budget, looks, turns = budget_of(world, 0), Counter(), []
+    for _ in range(1000):
+        turns.append(asyncio.create_task(budget.turn(Chore.REPAIR, 10, 0, is_pressing)))
+        await asyncio.sleep(0.001)
+    await asyncio.wait_for(asyncio.gather(*turns), 1.2 * 1000 * 10 / MOST_PER_S)
+    assert looks["all"] < 200 * 1000
+
+
+@simulated(servers=0, converges=False)
+async def test_history_has_no_higher_minimum_than_repair_on_a_late_server(world):
+    budget = budget_of(world, PROMPT_S, is_late=True)
+    budget._is_storm = bool
+    spent = await rates(budget, [Chore.REPAIR, Chore.HISTORY])
+    assert spent[Chore.HISTORY] == pytest.approx(spent[Chore.REPAIR], rel=0.2)
