@@ -174,6 +174,7 @@ The sections below list every entry.
 - [No work starts without credit](credit.md)
 - [Refusing overload at the device](overload-at-the-device.md)
 - [A late server does first what somebody waits for](late-servers.md)
+- [A surge waits, and a flood is refused](surges-and-floods.md)
 - [No event costs work for each file of a group](work-for-each-file.md)
 
 ## The cooperative

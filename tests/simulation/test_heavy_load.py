@@ -11,7 +11,6 @@ from tenfold.server.limits.budget import Budget
 from tests.repair.scripts import restored
 from tests.simulation.machines import outcome
 from tests.simulation.slow_processors import capacity, offer, slow_down
-from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
 
 ROUND_TRIPS_S = [0.028] * 4 + [0.05] * 3 + [0.1] * 2 + [0.25]
@@ -22,7 +21,6 @@ def spread_out(world):
         server.latency_s = ROUND_TRIPS_S[number % len(ROUND_TRIPS_S)] / 2
 
 
-@known("what servers refuse is tried again only for as long as the device's timeout")
 @simulated(converges=False)
 async def test_no_save_fails_in_a_surge_of_twice_the_capacity(world):
     devices, write_s = [world.device() for _ in range(48)], 0.05

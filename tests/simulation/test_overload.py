@@ -9,13 +9,16 @@ import pytest
 
 from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.compare_messages import GetDigests
-from tenfold.protocol.wire.messages import Look, Propose, Refused, Write
+from tenfold.protocol.wire.group_messages import Poll
+from tenfold.protocol.wire.messages import Fetch, Look, Propose, Refused, Write
 from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
 from tests.simulation.slow_processors import capacity as processors_capacity
 from tests.simulation.slow_processors import offer, slow_down
+from tests.simulation.test_stripes import listen
 from tests.simulation.world import simulated
 
 
@@ -332,3 +335,37 @@ async def test_nor_is_one_that_awaits_only_drain(world):
     files = [await device.run(device.grid.create(b"first")) for _ in range(600)]
     slow_down(world, world.servers, write_s)
     await device.run(flood())
+
+
+@simulated(servers=10, converges=False)
+async def test_writes_that_stand_in_a_long_queue_are_not_begun_again(world):
+    files, write_s = await asyncio.gather(*(world.device().create(b"first") for _ in range(40))), 0.1
+    await asyncio.sleep(3)
+    slow_down(world, world.servers, write_s)
+    heard, began_s = listen(world, Propose, Poll), world.clock()
+    await asyncio.gather(*(file.write(0, b"F") for file in files))
+    assert world.clock() > began_s + 2 * LATE_S
+    assert sum(sender not in world.servers for sender, _, _ in heard) < 10 * len(files) / 4
+
+
+@simulated(servers=10, converges=False)
+async def test_after_a_long_flood_queues_are_gone_within_five_seconds(world):
+    devices, write_s = [world.device() for _ in range(4)], 0.02
+    files = await asyncio.gather(*(device.create(b"first") for device in devices * 80))
+    slow_down(world, world.servers, write_s)
+    offering = asyncio.ensure_future(offer(world, files, 4 * processors_capacity(write_s), 20))
+    began_s = world.clock()
+    assert {kind for kind, _ in await offering} == {"Stat", "OverloadedError"} and world.clock() < began_s + 20 + 5
+
+
+@pytest.mark.parametrize(("lacking", "words"), [(1, "overloaded or do not answer"), (8, "damaged on too many")])
+@simulated(servers=10, converges=False)
+async def test_a_file_is_not_called_damaged_because_its_sound_holders_are_late(world, lacking, words):
+    async def refuse(peer, request):
+        raise Refusal(Reason.DAMAGED)
+
+    cap = (await world.device().create(bytes([1]) * 100 * CHUNK_BYTES)).cap
+    for server in world.servers[:lacking]:
+        server.server.connections.handlers[Fetch] = refuse
+    world.hold(Fetch, targets=world.servers[lacking:])
+    assert words in str(await outcome((await world.device().open(cap)).read()))

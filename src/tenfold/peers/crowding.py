@@ -10,15 +10,21 @@ from collections.abc import Callable, Iterable, Sequence
 
 from tenfold.net.link import Link
 from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.wire.messages import TAKING_TURNS, Refused
 
 REMEMBERED_S = 30.0
 LONG_QUEUE_S = 0.6
 """With a shorter queue, servers refuse nothing that has gone to all ten. To ask first would only add a round trip."""
+SURGE_TIMEOUTS = 5
+"""An operation waits for up to so many more timeouts, where servers say that they are working through a queue."""
+_MOVING_S = 1.0
 _AWAY_S = 6.0
 
 
 class Crowding:
     def __init__(self, now: Callable[[], float]) -> None:
+        self._moving_at = -math.inf
+        """When one that refused something last said that it is serving others."""
         self._now = now
         self._said_at: dict[bytes, float] = {}
         self._uncorrected: set[bytes] = set()
@@ -32,6 +38,14 @@ class Crowding:
             self._uncorrected.add(key)
         else:
             self._uncorrected.discard(key)
+
+    def note_refusal(self, refusal: Refused) -> None:
+        if refusal.detail == TAKING_TURNS:
+            self._moving_at = self._now()
+
+    @property
+    def is_moving(self) -> bool:
+        return self._now() < self._moving_at + _MOVING_S
 
     def among(self, keys: Sequence[bytes]) -> list[bytes]:
         """Those whose last reply has said so."""

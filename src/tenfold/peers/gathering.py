@@ -23,6 +23,7 @@ T = TypeVar("T")
 EDITED_CHUNKS = 3
 _STEADY_BYTES_S = 500
 _ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
+_SCARCE = "the file is unavailable: some servers lack part of it, and the others are overloaded or do not answer"
 
 
 class FetchError(UnavailableError):
@@ -127,7 +128,7 @@ class Gathering(Generic[T]):
                     suppliers.unanswered |= {key for key, _ in self._awaited if overdue}
                     if self._lacking:
                         suppliers.let_down |= dict.fromkeys(self._lacking)
-                        raise RottenError().about(self._index)
+                        raise RottenError(_SCARCE if self._may_be_enough() else _ROTTEN).about(self._index)
                     message = f"only {len(good)} of the {self._needed} shares needed could be fetched"
                     raise FetchError(message).about(self._index)
             hedge_s = timing.hedge_s((peers.link(key) for key, _ in self._awaited), self._reply_bytes)
@@ -147,6 +148,11 @@ class Gathering(Generic[T]):
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _may_be_enough(self) -> bool:
+        """With the sources that were too late or too busy. A stand-in that is being filled lacks chunks too."""
+        unheard = {*self._shed, *self._suppliers.unanswered}.difference(self._lacking)
+        return len({*self._good, *(share for key, share in self._suppliers.sources if key in unheard)}) >= self._needed
 
     def _is_dropped(self) -> bool:
         """Whether an honest source has dropped the version, and only those that have long been silent are left."""

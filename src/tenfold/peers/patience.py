@@ -58,6 +58,10 @@ class Patience:
         """There is reason to wait up to this much longer than usual."""
         self._extra_s = max(self._extra_s, extra_s)
 
+    def prolong(self, most_s: float) -> None:
+        """There is reason to try once more, unless it has already waited this much longer than usual."""
+        self.allow(min(most_s, self._host.now() + self._timeout_s / 2 - self._deadline))
+
     def note_recovery(self) -> None:
         """Seven holders are back after an outage, and may have yet to catch up. Once, the allowance begins anew."""
         if self._extra_s and self._failures and not self._has_recovered:

@@ -10,10 +10,11 @@ from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.peers import timing
 from tenfold.peers.admission import Admission
-from tenfold.peers.crowding import Crowding
+from tenfold.peers.crowding import SURGE_TIMEOUTS, Crowding
 from tenfold.peers.days import Days
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
+from tenfold.peers.patience import Patience
 from tenfold.peers.strain import Strain
 from tenfold.peers.window import Window
 from tenfold.protocol.membership.roster import Identity, Roster
@@ -68,6 +69,11 @@ class Peers:
         if self._revision is not self.groups.book.revision or len(self._groups_links) > _REMEMBERED_GROUPS:
             self._forget_links()
         return self._groups_links.get(keys) or self._groups_links.setdefault(keys, tuple(map(self.link, keys)))
+
+    def allow_for_surge(self, patience: Patience) -> None:
+        """Servers have refused an operation. It waits for its turn, unless it is this device that floods them."""
+        if self.crowding.is_moving and self.window.has_few:
+            patience.prolong(SURGE_TIMEOUTS * self.timeout_s)
 
     def cost_s(self, key: bytes) -> float:
         return self.delays.cost_s(self.link(key))

@@ -4,7 +4,8 @@ A late server reads all that has arrived, and works on it in short slices. Betwe
 leave, so work that has begun never waits for a long batch of new work. Then:
 
 1. What ends an operation or keeps a group together has half of the turns: notices, polls, heartbeats and joins.
-   A read's fetches and a claim's write have a quarter. New operations and other servers' work have the rest.
+   So has the question whether there is room, so that a device hears of a long queue before it has stood in it.
+   Reads, which are cheap, and a claim's write have a quarter. New saves and other servers' work have the rest.
 2. Within each of those, callers take turns, so that none can hold up the others.
 3. A claim is dropped if its write has already come. Seven others have granted it.
 4. A write is *put off* if its notice came long before its turn. Seven others have stored it, and nobody waits for this
@@ -29,7 +30,8 @@ from msgspec.structs import replace
 from tenfold.format.statements import file_and_number
 from tenfold.protocol.wire.compare_messages import GetDigests, GetHeads, GetStates
 from tenfold.protocol.wire.group_messages import Beat, Endorse, Invite, Poll
-from tenfold.protocol.wire.messages import Announce, Commit, Fetch, GetHashes, Message, Propose, Write
+from tenfold.protocol.wire.messages import Announce, Commit, Look, Message, Propose, Write
+from tenfold.server.limits.overload import is_reading
 from tenfold.server.limits.pool import Pool
 
 SLICE_S = (0.01, 0.25)
@@ -101,6 +103,9 @@ class _Lane:
     def first_at(self, payer: bytes) -> float:
         return (line[0].arrived_at or math.inf) if (line := self.by_payer.get(payer)) else math.inf
 
+    def next_at(self) -> float:
+        return self.first_at(next(iter(self.by_payer), b""))
+
     def take(self) -> Waiting:
         line = self.by_payer.pop(payer := next(iter(self.by_payer)))
         waiting = line.popleft()
@@ -152,9 +157,12 @@ class Queue:
         if isinstance(request, _URGENT):
             waiting.arrived_at = None
             self._urgent.add(waiting)
+        elif waiting.caller.is_member and type(request) is Look and request.only_asks:
+            waiting.arrived_at = min(waiting.arrived_at or math.inf, self._new.next_at())  # As if it had waited too.
+            self._urgent.add(waiting)
         elif waiting.caller.is_member:
             is_claimed = type(request) is Write and waiting.round in self._claims
-            (self._begun if is_claimed or isinstance(request, (Fetch, GetHashes)) else self._new).add(waiting)
+            (self._begun if is_claimed or is_reading(request) else self._new).add(waiting)
         else:
             self._servers.add(waiting)
 
