@@ -13,10 +13,11 @@ from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.wire.messages import Announce, Look, Propose, Write
 from tests.history.convergence import CALM_S
 from tests.protocol.test_reading import V2, answers
+from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
-from tests.simulation.test_fences import empty, raced
+from tests.simulation.test_fences import empty, raced, unsure
 from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_refused_edits import taken_by_two_and_refused_by_five
 from tests.simulation.test_staying import unfinished
@@ -220,3 +221,22 @@ async def test_an_unfinished_save_is_read_while_three_holders_are_yet_to_upgrade
     starved.release()
     await asyncio.sleep(60)
     assert await read_afresh(world, file.cap) == b"shown"
+
+
+@pytest.mark.parametrize(
+    "is_enabled", [True, pytest.param(False, marks=known("a device of release 0.7.0 could build on those three"))]
+)
+@simulated(converges=False, protocol_6=False)
+async def test_ten_unsure_holders_decide_although_three_have_a_rivals_write(world, is_enabled):
+    file, holders, _ = await unsure(world)
+    unfenced, hand = world.hold(Look, sources=holders[6:9]), Hand(world, file)
+    await asyncio.sleep(40)
+    state = await holders[5].state(file.cap.index)
+    rival = hand.sign(state.copies[0].header, b"rival", state.claim.sequence, saved=state.floor())
+    for server in holders[6:9]:
+        await hand.send(rival, server)
+    unfenced.lift()
+    if is_enabled:
+        await world.enable_protocol_6()
+    await asyncio.sleep(90)
+    assert await read_afresh(world, file.cap) is not None
