@@ -86,3 +86,8 @@ Every core was busy from the first seconds, so the returned servers needed 40 s 
 
 With 500 shares the same storm had failed 324 saves. Here only 38 joins finished in its first two minutes, and 40 to 80 a minute after the revocation. Half of the failures said that fewer than seven holders could answer.
 When the load had ended 163 of 43,415 files were still unavailable, and 20 million repairs were waiting. One read called its file damaged, which it was not.
+
+## The second question
+
+The first run led to several changes: groups wait out a wide outage, renewals no longer cost votes, repair yields longer, and sessions outlast short silences. Each was tried on 30 servers or in the simulator.
+But neither collapse had shown at that size as it did at 1,000. **With those changes, does the same grid get through the cut and the revocation?** It needs the same machines, for the same three scenarios.
