@@ -33,9 +33,10 @@ class Server:
         self.seat.term = None if slot == NO_SLOT else view.bids[slot]
         self.seat.restate()
         self.duty, self.away, self.now, self.conditions = Duty(self.seat, 0.0), {}, 1.0, {}
+        self.revoked = ()
 
     def step(self, event):
-        silence = Silence({KEYS[n]: ticks for n, ticks in self.away.items()})
+        silence = Silence({KEYS[n]: ticks for n, ticks in self.away.items()}, [KEYS[n] for n in self.revoked])
         return self.duty.step(event, Conditions(silence, **self.conditions), self.now)
 
     def round(self, **said):
@@ -83,6 +84,20 @@ def test_two_absent_holders_are_replaced_at_once():
     leader = Server(0)
     leader.away = {5: ABSENT_TICKS, 8: ABSENT_TICKS - 1}
     assert leader.round()[0] == [(5, 10, True), (8, 11, True)]
+
+
+def test_holders_that_miss_one_poll_are_not_replaced_along_with_one_that_is_revoked_or_long_gone():
+    for ticks, revoked in (0, [5]), (int(GRACE_S), []):
+        leader = Server(0)
+        leader.away, leader.revoked = {5: ticks} | dict.fromkeys((6, 7, 8), 1), revoked
+        assert leader.round()[0] == [(5, 10, True)]
+
+
+def test_a_holder_that_answers_late_is_replaced_only_once_it_is_absent():
+    for ticks, slots in (ABSENT_TICKS - 1, [4, 5]), (ABSENT_TICKS, [4, 5, 8]):
+        leader = Server(0)
+        leader.away, leader.conditions = {4: ABSENT_TICKS, 5: ABSENT_TICKS, 8: ticks}, {"slow": [KEYS[8]]}
+        assert [slot for slot, _, _ in leader.round()[0]] == slots
 
 
 def test_a_deputy_leaves_vacancies_to_the_leader_for_a_while():

@@ -29,6 +29,8 @@ NEXT_DEPUTY_S = 2.0
 """Each waits this much longer than the one before."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one."""
+_TOGETHER_S = 30.0
+"""Every holder that was lost at the same moment has been noticed by then."""
 _JOIN_TRIPS = 3
 """A join takes six round trips, and `grace_s` allows for two."""
 
@@ -135,7 +137,7 @@ class Replacer:
         self._poll_at = now + HOLDER_S
         hurried = now < seat.hurried_until
         self._given_up += blockers
-        vacant, rest_s = self._vacancies(answers, conditions.silence, now, hurried=hurried)
+        vacant, rest_s = self._vacancies(answers, conditions, now, hurried=hurried)
         if conditions.outage_wait_s:
             vacant, rest_s, self._given_up = [], min(rest_s, conditions.outage_wait_s), []
         reopens = conditions.wants_era and seat.has_lost_disks(answers)
@@ -217,11 +219,14 @@ class Replacer:
     def _watch_s(self) -> float:
         return MOVING_S if any(self._watched.values()) else REPLACER_S
 
-    def _vacancies(self, answers: Answers, silence: Silence, now: float, *, hurried: bool) -> tuple[list[int], float]:
+    def _vacancies(
+        self, answers: Answers, conditions: Conditions, now: float, *, hurried: bool
+    ) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""
-        servers = self._seat.holders
+        servers, silence = self._seat.holders, conditions.silence
         # One that cannot call out answers polls, but finishes none of its own, and refuses heartbeats.
         able = {key for key, seen in answers.items() if seen.informed or not silence.is_absent(key)}
+        able |= {key for key in conditions.slow if not (silence.is_absent(key) or key in self._given_up)}
         silent = [slot for slot, key in enumerate(servers) if key not in able]
         vacant, rest_s = self._given_up_on(silent, silence, now, hurried=hurried)
         gone = (servers[slot] for slot in vacant)
@@ -247,6 +252,9 @@ class Replacer:
                 else:
                     vacant.append(slot)
         # Those lost together are noticed a few ticks apart. Replacing only the first would give the rest a long grace.
-        vacant = list(silent) if vacant and not grace_s else vacant
+        # A revocation or an old loss says nothing of the others, whose votes a rival's bid would end.
+        lost = (self._seat.holders[slot] for slot in vacant)
+        if not grace_s and any(key not in silence.barred and silence.quiet_s(key) < _TOGETHER_S for key in lost):
+            vacant = list(silent)
         unrenewed, left_s = self._seat.unrenewed(now)
         return (vacant, min(rest_s, left_s)) if left_s > 0 else (sorted({*vacant, *unrenewed}), rest_s)

@@ -76,6 +76,8 @@ class Conditions(NamedTuple):
     """Those that have just answered a roll call, the quickest first."""
     is_woken: bool = False
     """Something has happened that calls for another round."""
+    slow: Collection[bytes] = ()
+    """The holders whose last answers came late."""
 
 
 def _renewed_to(view: View) -> int:

@@ -1,7 +1,7 @@
 """What a server concludes from the time for which others have been silent, and the time that their answers take."""
 
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from statistics import median_low
 from typing import NamedTuple
 
@@ -50,6 +50,11 @@ class Delay:
 
     def note(self, key: bytes, late_s: float, now: float) -> None:
         self._samples[key] = now, min(max(0.0, late_s), _MOST_DELAY_S)
+
+    def slow(self, keys: Iterable[bytes], now: float) -> list[bytes]:
+        """Those of them that have lately answered so late that they may well miss the next poll."""
+        samples = ((key, *self._samples[key]) for key in keys if key in self._samples)
+        return [key for key, at, late_s in samples if now < at + _SAMPLE_S and late_s > 2 * LATE_S]
 
     def usual_s(self, now: float) -> float:
         if now >= self._counted_at + _RECOUNT_S:
