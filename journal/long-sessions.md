@@ -24,7 +24,7 @@ So an opening costs a server two requests' time, and a device three. A request t
 | Keep those that use only datagrams for ten minutes | At a call every 15 s, openings fall from 5% of requests to none, and at one a minute from 47% to none. But the fault tests demand that a device at rest holds nothing after two minutes |
 | **Use those for 95 s** | Chosen. Openings fall from 5% to 0.2%, and from 47% to 21% |
 
-Those shares are calculated, and the gain was not timed on a large grid. A first call to each server still opens a session, so a short run shows little of it.
+Those shares are calculated. On the simulated wire, 1,000 requests at such random gaps opened 2 sessions in place of 51, and 191 in place of 477. The gain was not timed on a large grid. A first call to each server still opens a session, so a short run shows little of it.
 
 A server keeps at most 4,096 sessions beyond the first minute. The caller of one that has made way, or whose server has restarted, loses one round trip. A caller goes by the longer time only if the server speaks protocol 6.
 A home router may give the caller a new port meanwhile. That does no harm, since the cookie proves only the host.

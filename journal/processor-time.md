@@ -138,3 +138,31 @@ Four rounds side by side on a quiet 32-core machine, with those changes and [the
 | Back to back | 4,119; 3,457; 3,917; 3,740 | 4,263; 3,975; 4,292; 3,866 |
 
 A server costs what it did. A device that is 40 ms away costs more in all eight pairs, by 2 to 15%. **The aim of 0.7 is missed on both sides.**
+
+## Polls, and a native transport on servers
+
+On 1,000 servers a poll is the most frequent request, with 12 to 16 for each save and read. A server makes about 60 Python calls for one. We tried to make them cheaper, and fewer.
+
+Callgrind counted a server's instructions over 600 requests, twice, with the four builds in one grid. The figures are in thousands, and include background work, which is why the two counts differ.
+
+| Build | A poll | A `Look` |
+|---|---|---|
+| As it is | 321; 249 | 370; 270 |
+| A handler of its own for a member's plain poll | 305; 257 | |
+| That, and no coroutine around it (`patches/polls-without-a-coroutine.patch`) | 307; 225 | |
+| No books at all for a request of one datagram (`patches/no-bookkeeping-on-servers.patch`, unsafe) | 326; 279 | 342; 251 |
+
+The second and third builds do nothing for a `Look`, and gave 345 to 361 and 255 to 257. So no gain stands clear of the noise, which is about 7%. The last row bounds what a native transport could gain on a server.
+Timed side by side, its save took 1.04, 1.02 and 0.93 times the mean of two unchanged builds. None of the three was kept, and no native transport was written.
+
+`bench.rounds --servers 30 --mix new --files 200 --seconds 30`, with seeds 1 and 2:
+
+| Rule | Polls for each save and read | A save's p90, in ms | A read's |
+|---|---|---|---|
+| As it is | 15.0; 16.2 | 387; 278 | 124; 110 |
+| No councillor to spare for a lost packet | 14.7; 15.8 | 436; 301 | 203; 183 |
+| A holder is prompt within 1.3 times the seventh, not 1.15 | 15.2; 15.8 | 379; 297 | 124; 110 |
+| Within 1.6 times | 15.3; 16.7 | 441; 323 | 203; 110 |
+
+We had guessed that these thresholds set the number. They hardly do, most likely because a round that asks too few then asks the whole council. Fourteen answers of 21 is what the guarantee takes, and only about eight holders are prompt.
+What did pay at this scale is [keeping sessions longer](long-sessions.md).
