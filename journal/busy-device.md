@@ -37,7 +37,7 @@ The simulator had been given 64 MiB. With 128 it showed the first of these at on
 |---|---|
 | The file has 32,767 inner nodes, and at 25,000 the device forgot every proof, about every 2 s. Each queued edit then lost the chunks that it had fetched | It forgets the quarter that was proved longest ago. The simulated slowest edit of a second fell from up to 0.35 s to 0.21 |
 | Only the first 256 edits of a queue fetched ahead. Beyond that each batch fetched after the one before had left | An edit fetches when it becomes one of those 256 |
-| One holder that was catching up ended all merging. So did the end of the lag, while thousands of requests still waited for the line | That holder is passed over, and merging lasts as long as such a queue |
+| One holder that was catching up ended all merging. So did the end of the lag, while thousands of requests still waited for the line | That holder is passed over, and merging lasts as long as such a queue, or one of over 256 edits. A merged fetch asks no spare holder |
 | A merged fetch that failed was repeated by each of its callers | They share its failure, unless it met damage |
 | A batch whose first edit was still fetching left with that edit alone, and took one of four places | In a process that lags it waits for that fetch, which brings the next edits' chunks too |
 

@@ -139,4 +139,5 @@ async def test_edits_far_back_in_a_long_queue_fetch_before_their_turn(world):
         mock.patch("tenfold.client.write.line._MAX_BATCH", 8),
     ):
         await asyncio.gather(*(file.write(chunk * CHUNK_BYTES, b"edit") for chunk in range(10, 70)))
+    assert file.device.grid.peers.strain.is_lagging, "so long a queue has its fetches merged"
     assert len(unfetched) <= 1 and (await file.read()).count(b"edit") == 60

@@ -96,7 +96,8 @@ class Gathering(Generic[T]):
         self._shed: set[bytes] = set()
         self._disowned: set[bytes] = set()
         self._lacking: list[bytes] = []
-        is_thrifty = suppliers.thrifty or (count > EDITED_CHUNKS and self._peers.host.downlink.small.is_crowded)
+        is_pressed = self._peers.host.downlink.small.is_crowded or self._peers.strain.is_lagging
+        is_thrifty = suppliers.thrifty or (count > EDITED_CHUNKS and is_pressed)
         self._spare = 0 if is_thrifty else min(needed, spares(count))
         self._began_at = self._peers.host.now()
         self._first_took_s = self._peers.timeout_s / 2 / needed

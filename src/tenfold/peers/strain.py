@@ -33,7 +33,7 @@ class Strain:
             asyncio.get_running_loop().call_later(_TICK_S, self._tick, self._now() + _TICK_S)
 
     def keep(self) -> None:
-        """The work that a lag has left behind is still waiting, though now for the line."""
+        """A backlog is waiting, though perhaps for the line. Doing less for each call is what clears it."""
         self._until = self._now() + _REMEMBERED_S
 
     def _tick(self, due_at: float) -> None:
