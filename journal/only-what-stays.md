@@ -101,7 +101,7 @@ While a grid is upgraded, an edit beneath a rival's claim needs seven upgraded h
 Three first attempts failed. Fences that never move down left honest holders on a twin that had lost (seed 1651 of `model/triplets.py`). A holder that judged descent by its own headers took a grandchild for a rival, and never locked.
 And with only the regular tick, seven locks took over 6 s.
 
-**During an upgrade.** A device of release 0.7.0 heeds no lock. On real servers, three sure and four unsure holders locked a version, a read showed it, and the rival's write reached the other three. Such a device heard those and four more, and saved on the rival. A device of 0.8.0 kept the version. So until `protocol-6` is on, the first lock also needs what 0.7.0 needed: eight fences, or four sure holders and no twin.
+**During an upgrade.** A device of release 0.7.0 heeds no lock. On real servers, three sure and four unsure holders locked a version, a read showed it, and the rival's write reached the other three. Such a device heard those and four more, and saved on the rival. A device of 0.8.0 kept the version. So until `protocol-6` is on, the first lock also needs what 0.7.0 needed: eight fences, or four sure holders and no twin. `model/locking.py` finds no drop by such a device without a liar, and one with a single liar, as in 0.7.0. Ten honest holders stay undecided only if exactly three have the rival's write.
 
 ## What is left
 

@@ -74,3 +74,13 @@ def test_with_locks_three_liars_drop_nothing_and_ten_honest_holders_always_decid
 @pytest.mark.parametrize("bug", locking.BUGS)
 def test_each_rule_of_locking_is_needed(bug):
     assert locking.failure(bug)
+
+
+def test_an_upgrade_without_liars_drops_nothing_and_stalls_only_on_three_copies_of_the_rival():
+    found = {(fault, world.rivals) for fault, world in locking.faults(0, is_upgrading=True)}
+    assert found == {(locking.UNDECIDED, 3)}
+
+
+@pytest.mark.parametrize(("liars", "bug"), [(1, ""), *((0, bug) for bug in locking.UPGRADE_BUGS)])
+def test_one_liar_or_a_weaker_rule_lets_a_writer_of_the_last_release_drop_what_was_shown(liars, bug):
+    assert locking.OLD_WRITER_DROPS in dict(locking.faults(liars, bug, is_upgrading=True))
