@@ -237,6 +237,7 @@ The sections below list every entry.
 
 - [The command line, the blocking API and fsspec](front-ends.md)
 - [An app for members](app.md)
+- [Links that open in a browser](links-in-a-browser.md)
 - [The mount: what two devices may do to one file](mount.md)
 - [The mount: round trips that programs wait for](mount-round-trips.md)
 - [An open file on the mount has one identity](one-inode.md)

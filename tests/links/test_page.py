@@ -4,10 +4,13 @@ import base64
 import json
 import random
 import time
+from unittest import mock
 
 import pytest
 
+from tenfold.client.directory.moves.moving import Change
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.sections import Tag
 from tenfold.format.weblink import Code
 from tests.links.visitor import PHONE, post
 
@@ -54,6 +57,17 @@ def test_a_followed_folder_gives_every_shape_of_file_and_its_last_save(member, t
     assert visitor.download("holes").startswith(("This file has been removed", "This file is not part"))
     (top / "d").unshare()
     assert visitor.download("empty").startswith(("This file has been removed", "This file is not part"))
+
+
+def test_a_followed_file_shows_what_a_dead_mover_has_put_in_its_place(member, top, visitor):
+    (top / "d").mkdir()
+    (top / "d/new").put(b"new")
+    file = (top / "f").create(b"old")
+    address = member.links.create(top / "f", follow=True).address
+    with mock.patch.object(Change, "_rewrite", mock.AsyncMock()):
+        (top / "d/new").rename(top / "f")
+    assert member.thread.run(file.twin.own_header).section(Tag.HEIR)
+    assert visitor.open(address) == "" and visitor.download("f") == b"new"
 
 
 def test_names_and_content_stay_text_and_pictures_are_shown(member, top, visitor):
