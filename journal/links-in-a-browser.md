@@ -41,6 +41,7 @@ The first version expired links by the device's clock, so one fast clock would h
 
 **It held the whole download in memory**: 2.5 GB for 2 GB. The first guess was the service worker's stream, but 1.5 GB of generated bytes went through that at a steady 210 MB.
 Fetching alone grew the main process by a byte for each byte, although the replies say `Cache-Control: no-store`. With `cache: "no-store"` in the request too, 1 GB and 2 GB both peak at 1.05 GB over all processes, of which 0.4 is the idle browser.
+The 2 GB also went from 46 to 49 MB/s to 51 to 57, though not in alternating runs. Chromium's memory rises for the first gigabyte and then levels off, in runs of 2.5 GB fetched and 4 GB saved.
 
 **It passed a cut-off download for a finished one.** With the page frozen after 20 of 40 MiB, Firefox ended the worker about 30 s later, and gave the partial file its final name. `Content-Length` made no difference.
 Outside Chromium the worker now fails the download after 24 s without word from the page. A page that is only slow still finishes, as a pause of 70 s showed.
