@@ -95,6 +95,7 @@ The sections below list every entry.
 - [Sending a large save once](sending-a-large-save-once.md)
 - [Repeating an interrupted upload](resuming.md)
 - [What a small file costs to send](small-files.md)
+- [Trees of small files: one step up, an index of names, and an older `stat`](trees-of-small-files.md)
 - [A device that is short of processor time](busy-device.md)
 
 ## Processor time
