@@ -3,11 +3,12 @@
 import asyncio
 
 from tenfold.protocol.membership.outages import BACKLOG_S, LONGEST_S, TURNS_S, Outage
-from tenfold.protocol.wire.group_messages import Endorse
+from tenfold.protocol.wire.group_messages import Endorse, Poll
+from tenfold.protocol.wire.messages import Look, Propose
 from tests.simulation.world import simulated
 
 
-async def struck(world, count):
+async def struck(world, count, *, councillors=False):
     """Files in many groups, and so many servers without power. Four of them held the first file."""
     world.one_ring = False
     await world.add_servers(30)
@@ -15,7 +16,10 @@ async def struck(world, count):
     files = [await device.create(b"first") for _ in range(8)]
     await asyncio.sleep(5)
     holders = world.holders(files[0])
-    victims = [*holders[:4], *(server for server in world.servers if server not in holders)][:count]
+    others = [server for server in world.servers if server not in holders]
+    others.sort(key=lambda server: (server.key in world.views(files[0])[0].everyone) != councillors)
+    victims = [*holders[:4], *others][:count]
+    files = [file for file in files if len(set(world.holders(file)) - set(victims)) >= 4]  # The rest are unavailable.
     for server in victims:
         server.kill(power=True)
     return files, victims
@@ -49,6 +53,23 @@ async def test_the_holders_of_a_narrow_outage_are_replaced_at_once(world):
     began_s = world.clock()
     await files[0].write(0, b"later")
     assert world.clock() - began_s < 4
+
+
+@simulated(servers=0, group_bits=5, converges=False)
+async def test_calls_wait_at_little_cost_for_most_of_a_council_and_go_on_soon_after_its_return(world):
+    (file, *_), victims = await struck(world, 11, councillors=True)
+    calls = asyncio.gather(file.write(0, b"later"), *(file.read() for _ in range(5)))
+    await asyncio.sleep(15)
+    asked = []
+    survivors = [server for server in world.servers if server not in victims]
+    world.hold(Look, Poll, Propose, sources=[file.device], targets=survivors, where=asked.append)
+    await asyncio.sleep(16)
+    assert len(asked) < 600 and not calls.done()
+    began_s = world.clock()
+    for server in victims:
+        server.start()
+    await calls
+    assert world.clock() - began_s < 8
 
 
 def test_a_server_that_returns_again_and_again_prolongs_the_wait_only_so_far():

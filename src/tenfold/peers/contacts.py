@@ -24,6 +24,7 @@ from tenfold.protocol.wire.message import Message
 log = logging.getLogger(__name__)
 
 R = TypeVar("R", bound=Message)
+T = TypeVar("T")
 
 NEWS_TIMEOUT_S = 5.0
 NEWS_GAP_S = 1.0
@@ -135,7 +136,7 @@ class Contacts:
         if self.book.take_moves(news.moves) or newer:
             self._on_news()
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Run something until it ends or these contacts are closed."""
         task = asyncio.create_task(work)
         self._tasks[task] = None

@@ -15,8 +15,10 @@ from tenfold.net.link import Link, Links
 from tenfold.peers.alarm import Alarm
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
+from tenfold.peers.vigil import Vigil
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.outages import LEAST_NEIGHBOURS
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
@@ -46,6 +48,8 @@ class Groups:
         self._bits = roster.placement.bits
         self._groups: dict[int, Known] = {}
         self._alarms: dict[Known, Alarm] = {}
+        self._vigils: dict[Known, Vigil] = {}
+        self._has_heard_voteless = False
         self._refreshed_at = host.now()
         self._recall: Callable[[Group], View | None] = lambda group: None
         self._of: Callable[[bytes], Known] = self._remembered
@@ -96,6 +100,9 @@ class Groups:
         return [key for key in dict.fromkeys((*self.stand_ins(index), *former)) if key not in known.view.bidders]
 
     def learn(self, index: bytes, key: bytes, standing: Standing) -> None:
+        if self._has_heard_voteless or not standing.witness:
+            self._has_heard_voteless = True
+            self._of(index).note_vote(key, can_vote=standing.witness)
         if standing.former:
             self._of(index).named[key] = standing.former
         if standing.roster != self.book.roster.serial or standing.addresses != self.book.digest:
@@ -119,11 +126,21 @@ class Groups:
 
     async def refresh(self, index: bytes, *, is_repeat: bool = True) -> bool:
         """Ask the council who the holders are, and where. Whether that is news. A repeat needs the budget."""
+        if is_repeat and (vigil := self.vigil(index)) and (kept := vigil.keep()):
+            await self.join(asyncio.shield(kept))
+            return kept.result()
         if (alarm := self._alarms.get(self._of(index))) and await alarm.brings_news():
             return True
         before = self.holders(index), self.book.digest, self.roster.serial
         await self.join(asyncio.shield(self._refreshing(index, is_repeat=is_repeat)))
         return (self.holders(index), self.book.digest, self.roster.serial) != before
+
+    def vigil(self, index: bytes) -> Vigil | None:
+        """Only on a grid whose outages can be wide."""
+        if len(self.roster.servers) <= LEAST_NEIGHBOURS:
+            return None
+        known = self._of(index)
+        return self._vigils.get(known) or self._vigils.setdefault(known, Vigil(known, self.alarm(index)))
 
     async def confirm(self, index: bytes, standings: Mapping[bytes, Standing], spare: int = 0) -> bool:
         """Whether these witnesses, who answered with one stamp, still held their slots when they were asked.
@@ -167,7 +184,7 @@ class Groups:
         """Run something until it ends or this device or server does."""
         return self._contacts.spawn(work)
 
-    async def join(self, work: Awaitable[None]) -> None:
+    async def join(self, work: Awaitable[object]) -> None:
         """Await what was spawned. If closing ends it, the caller fails: a cancelled task would pass unnoticed."""
         try:
             await work
@@ -238,5 +255,5 @@ class Groups:
         roster = self.book.roster
         if roster.placement.bits != self._bits:
             self._bits = roster.placement.bits
-            self._groups, self._alarms = {}, {}
+            self._groups, self._alarms, self._vigils = {}, {}, {}
         self.on_news(self.book)

@@ -26,8 +26,10 @@ FRESH_S = (1.0, 5.0)
 """How long a census serves: the first, and one that closely follows another."""
 TURNS_S = (12.0, 20.0)
 """From the outage's beginning, for the first group and the last."""
+_LATE_TURN_S = 8.0
+"""On a late server each turn comes so much later, since restarts are then slow too."""
 LONGEST_S = 25.0
-"""Unless the server is late. A save waits for 30 s."""
+"""Unless the server is late. Saves are to resume within 30 s."""
 RETURN_S = 4.0
 """Servers are coming back if one has done so within this time."""
 BACKLOG_S = 15.0
@@ -83,5 +85,6 @@ class Outage:
     def wait_s(self, prefix: int, now: float, *, is_late: bool) -> float:
         """How much longer the group with this prefix replaces no holder."""
         turn_at = self._began_at + TURNS_S[0] + (TURNS_S[1] - TURNS_S[0]) * (prefix * _GOLDEN % 1)
+        turn_at += _LATE_TURN_S * is_late
         last_at = self._began_at + (PUT_OFF_S if is_late else LONGEST_S)
         return max(0.0, min(max(turn_at, self._returned_at + RETURN_S), last_at) - now)

@@ -21,7 +21,7 @@ LONGEST_S = 3.5
 """A device waits a little longer for its answer."""
 LAST_BID_S = 0.5
 """How long the answer waits for the other stand-ins once one has bid."""
-PAUSE_S = 2.0
+PAUSE_S = 3.0
 _RECHECK_S = 0.02
 
 
