@@ -55,6 +55,17 @@ A removal sends eight files at once, which hide each other's waits, so it can af
 Each file's sender judges a coder as if it had no other file's stripes, and so gave up on a third of them too early. Three or four files at a time helped less than patience, and took longer.
 Files under 128 kB still go directly. Three holders that take stripes and never pass them on cost 4.75 times the data, and the removal still ends.
 
+Then real processes in the field, with `python -m bench.field removal --servers 12 --files N --seed S`, for 100 MB. The releases ran one after the other, once, each with its cases side by side on 32 cores. From 6 to 17% of packets were late.
+
+| Files | `unshare` of 0.7.0, seed 1 | `share remove`, seeds 1 and 2 |
+|---|---|---|
+| 1 | 1.23; 73 s | 1.20; 83 s and 1.29; 96 s |
+| 10 | 1.36; 70 s | 1.24; 72 s and 1.20; 68 s |
+| 50 | Not run | 1.35; 106 s and 1.32; 94 s |
+
+So the 4.2 times of the first trial was most likely its overloaded machine's doing, and large files gain little. On a machine with a load of 80 on 32 cores, this code too sent 3.86 times the data, as if no holder took stripes.
+Overloaded servers decline them, but that was not confirmed as the cause.
+
 ## Who has a document open
 
 Lock files stay unsynced, since a dead one would lock everybody out. A separate small file for each directory would need its own key, freeing and move to fresh keys. So the note is an optional field of the document's entry:
