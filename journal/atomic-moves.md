@@ -119,7 +119,7 @@ So moving a tree takes a round trip for each level and about 3 s for 1,000 direc
 within one directory reads nothing. A tree is emptied only after it has lost its name, so what is moved out of it meanwhile stays whole.
 A move that finds its directory *closing* saves that directory once, which stops the removal. A move onto an empty directory removes that first, as a change of its own.
 
-A move changes no key, so it takes no [caps back](../docs/directories.md#taking-caps-back). `tenfold mv` says so when it leaves a directory that is marked `given`, or that
+A move changes no key, so it takes no [caps back](../docs/cli.md#taking-caps-back). `tenfold mv` says so when it leaves a directory that is marked `given`, or that
 it reached by a link, a bare cap or an alias other than `home:`. The other front ends cannot say so.
 
 `ln` gives the source a register, adds an arriving row and a pending token, saves the source's directory if that still has the entry, and gives the verdict.
@@ -127,7 +127,7 @@ it reached by a link, a bare cap or an alias other than `home:`. The other front
 | Field | Tokens |
 |---|---|
 | `counted` | of the names that keep the file alive |
-| `pending` | of names that are being made. Each counts if its [verdict](../docs/directories.md#moving) says so, and whoever needs the count calls an open one off |
+| `pending` | of names that are being made. Each counts if its [verdict](../docs/design.md#moving) says so, and whoever needs the count calls an open one off |
 | `in_use` | of names that are known not to be in the trash. A name leaves this before it is removed or replaced, so `rm -r` first reads every directory of its tree. An `ln` that may start or end in a removed tree, through a link or between two aliases, empties it |
 | `ending` | of names that are being replaced or removed. If that command dies, `rm --final`, `unshare` or a rename over another of the file's names looks through your trees for its row, and frees it or files it in the trash |
 
@@ -143,3 +143,7 @@ The code for these is in `client/directory/legacy/`.
 | The same, with pointers that no entry lists | They are kept in a directory with the secret `H("strays", file's secret)`, until the entry takes them in or the file is deleted |
 | A register, up to 0.5.0 | It is an array of the counted tokens, with −1 − token for one in use and −token for a barred one. Its next change makes it a map |
 | A ring of directories, by 0.3.0 | It is freed with its last outer name. `tidy` removes the names that close it, and moves a ring that has dropped out into `home:`, if an alias or a link still leads to it |
+
+## Moving a tree, as of 0.8.0
+
+A directory must not end up under itself, so moving a tree reads all its directories. That takes about 3 s for 1,000, and needs them all to be available.

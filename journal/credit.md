@@ -145,3 +145,19 @@ That took 1, 2, 2, 2, 2 and 2 s, against 4, 6, 6, 6, 6 and 8 with no cure, in pa
 - **Giving the uplink slack for the process's own late timers.** A storm on 30 servers gave 1.18 times calm with it and 1.05 without. On 8 shared cores it gave 3.8 s against 9.0, which is within the drift. It was not kept.
   On a full machine the uplink's rate does fall, to a third or less, and saves then wait behind large ones. That is the next thing to look at.
 - **Waking a refused device when its file's place on the dial comes round** was not built. Every refused operation would then get in, and nothing would be shed.
+
+## The budget, as of 0.8.0
+
+While members use a server, its own work and their uploads start only with credit (`server/limits/budget.py`). A request costs one, and so do 16 KiB or 100 files compared.
+Credit comes at 1,400 a second, which halves for each 5 ms that members' requests wait beyond 8 ms. It goes to the first of these that wants it:
+
+| Work | Its minimum, a second |
+|---|---|
+| Uploads, which wait only for other devices' small requests, and for half a second at most | 350 |
+| Membership: joins, and then the groups with the most holders away | 110 |
+| Repair of files that cannot be saved to | 40 |
+| Other repair, and comparing | 10 |
+| Repair of earlier versions for which `tenfold repair` waits; of others | 350; 40 |
+| Feeds; scrubbing | 2; 2 |
+
+Votes go before shares: while membership uses its minimum, repair that nobody waits for starts one thing in 4 s. A repair that a save waits for, and a group with fewer than seven holders present, never wait. Nor do heartbeats and answers.

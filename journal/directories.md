@@ -66,3 +66,14 @@ led and asked all three directories at once; an answer counts only if the path s
 
 A lookup also failed at once if its servers restarted between the header and a page, where a file's read would have
 waited. It now runs again on a fresh snapshot.
+
+## Pages and their costs, as of 0.8.0
+
+A hidden row is shorter than its entry and sorts next to it, so removing a name needs no quota. Every page is in the tree exactly once, so a listing may read the file straight through and sort the leaves' entries.
+A writer splits a page that overflows, merges or evens out one that is under a quarter full, and moves the last page into any that it frees. The root's format is the directory's because every release reads the root first.
+
+With 100,000 entries a directory has 22 MB. A lookup then reads three pages, and most changes write one. The 4 GiB limit on a file allows about 19 million entries.
+
+An index follows from one secret only, so no mask covers two secrets. An entry's `digest` is masked by its version's header so that, once that version is gone, nobody can test a guess at its content.
+The first writer that sees an unmasked one drops it. If `private_serial` is less than `serial`, a restore puts no other file's content under the entry's key.
+Aliases are looked up on the grid at each use, so no device acts on an outdated one. The member's secret is made on joining, and is unknown to the cooperative.

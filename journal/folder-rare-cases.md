@@ -24,7 +24,7 @@
 | The command names another directory than last time | It is refused |
 | The path no longer leads to the directory, or its cap is taken back | It stops, and the folder stays. After `unshare` it goes on, with the new cap or a path that leads to that. If a release up to 0.4.0 ran `unshare`, the new directory counts as another |
 
-Any other deletion is followed everywhere, into [the trash](directories.md#the-trash), after a second. A deleted directory goes there whole, so one
+Any other deletion is followed everywhere, into [the trash](../docs/design.md#the-trash), after a second. A deleted directory goes there whole, so one
 `tenfold trash restore` brings all of it back, shared as before. That includes what you deleted from it just before, with no pause of 30 s. If a colleague has changed something in it, that stays, and the rest goes.
 
 In case the folder is being emptied, a deletion waits

@@ -110,7 +110,7 @@ the spans of chunks that it is *missing*. It serves the rest as usual, and a ref
 that finds no three servers with all of a range cuts the range at those places. If that is not enough, it takes each chunk
 under whichever version a server has it (`peers/any_version.py`). A file is therefore lost only where one chunk
 has fewer than three sound records, and then only that chunk is: the rest can be read, edited and repaired. A record counts as sound
-only if its server can find it: one that loses the same sector in every mirror of a [map](../docs/store.md#when-something-goes-wrong) fetches up to 32 MiB again.
+only if its server can find it: one that loses the same sector in every mirror of a [map](../docs/design.md#the-store) fetches up to 32 MiB again.
 
 **Damage.** Records are validated whenever they are read. One that fails is listed as missing and fetched again. Nothing else is
 fetched or freed. A record whose stored hashes have rotted cannot be proved either. If too few others have such a chunk, the
@@ -127,3 +127,10 @@ A write on an unsaved base waits 5 s for repair to fetch that. It is then refuse
 makes the holder current. If the base does not fit, the write is refused as `disk-full`.
 A write that keeps nothing of its base waits for it all the same, since a server that has taken a failing save can start no copy beneath it (`python -m model.wearing`).
 It goes ahead without the base on a witness that has no doubts, or once repair has heard seven holders and can get no more.
+
+## A write whose base is missing, as of 0.8.0
+
+A server that lacks a write's base answers at once if the base is saved. Otherwise it first fetches what the base changed.
+One that has yet to catch up on the file does so even for a write that replaces the whole content, unless repair finds that the base is rotten, is on too few servers or does not fit.
+
+A writer may also ask that its version be refused rather than displace another of the same number.

@@ -169,3 +169,13 @@ its chunks, so it lands however often others append. That can leave up to 2 MiB 
 | An append | The same round trips. With pages, one more chunk for each level |
 | A read or an edit, once the device has that part of the table | The same round trips. One more if an edit needs neighbouring chunks that the device lacks |
 | The same on a device that lacks it | Up to one more round trip, and one for each level of pages: one level up to about 3,000 scattered insertions, and two up to about 700,000 |
+
+## The bounds, as of 0.8.0
+
+Up to 40 entries lie in the header, which is enough for about a dozen scattered insertions.
+A chunk that loses bytes is sealed again without them, so a later read cap cannot open them. Quotas count holes, so a file never has more than 1.3 times the chunks of a plain one.
+To keep to that, `splice` reads and sends the whole file when removals have added up to about a fifth of it, and when
+its chunks would pass the limit of 4 GiB.
+
+An insertion or removal sends one or two chunks besides the new bytes, and at most nine, plus one for each level of pages. The header is up to 530 bytes longer.
+A device that lacks the table needs up to one more round trip, and one for each level.

@@ -115,7 +115,7 @@ An older new entry's file of which there is no trace is made empty. A register o
 A row whose verdict may be on the lost disks counts as a link to the moved file, and becomes one when it is next changed.
 A revived directory may lack its last changes, so its rows may be wrong about what they own. An expected file that exists is given its name.
 Then the member's trees are read, and a file that two rows own is counted under both, as a hard link.
-The other row may be out of the member's reach. Servers remember a move's [verdict](../docs/directories.md#moving) and a hard link's register, and their keys follow from the old entry, so an entry that has one becomes a link.
+The other row may be out of the member's reach. Servers remember a move's [verdict](../docs/design.md#moving) and a hard link's register, and their keys follow from the old entry, so an entry that has one becomes a link.
 For an entry with the token 0, the register must not have been deleted before the directory's names last changed: release 0.4.0 gives that token to a name that it moves back.
 A move by that release leaves no trace.
 
@@ -185,3 +185,9 @@ strength of it, and only `join` and `tenfold revive` begin a new list of aliases
 | `tenfold put FILE CAP` | If servers report damage, and fewer than three have one of the chunks that it compares |
 
 Either then sends the whole file, as an ordinary save that descends from the rotten version.
+
+## A missing trash or directory, as of 0.8.0
+
+Servers that have lost their disks cannot tell a trash or directory that was on them from one that was never made. While one is missing, the commands that need it, such as `trash list` and `unshare`, are unavailable.
+If the disks will not return, `tenfold revive -r` begins a trash empty, and `tenfold revive PATH /dev/null` a directory.
+A revived directory may lack its last changes, so its names are [counted again](lost-disks.md).

@@ -107,13 +107,13 @@ that purpose.
 |---|---|
 | Make an empty file or a directory | **Add the entry**, marked *new*; make the file; clear the mark |
 | Upload a file | Add a hidden row, *expected*; upload; **turn the row into the entry** |
-| Move a file or tree to the trash | **Turn its entry into a held row**; add it to the [trash](../docs/directories.md#the-trash); drop the row |
+| Move a file or tree to the trash | **Turn its entry into a held row**; add it to the [trash](../docs/design.md#the-trash); drop the row |
 | Replace a file, or remove it for good | **Turn its entry into a discarded row**; delete; drop the row |
 | Remove an empty directory | Mark the entry *closing*; **mark the directory as emptied**, if it is still empty; take the entry to the trash. A final removal deletes it instead |
 | Remove a tree for good | **Turn its entry into a discarded row**; empty each directory from the top down, 256 names at a time; drop the row |
 | Rename within a directory | **One edit** |
-| Move to another directory | Mark both rows; **[give the verdict](../docs/directories.md#moving)**; rewrite the rows |
-| Rename over a file | Mark both rows; **[point that file at the new one](../docs/directories.md#a-name-keeps-its-cap)**; rewrite the rows |
+| Move to another directory | Mark both rows; **[give the verdict](../docs/design.md#moving)**; rewrite the rows |
+| Rename over a file | Mark both rows; **[point that file at the new one](../docs/design.md#a-name-keeps-its-cap)**; rewrite the rows |
 
 A process renews all its rows in a directory by one save, every 5 s. Where that save takes more than a quarter of a second, it renews
 them less often, and asks for up to 5 minutes in place of 15 s. Otherwise renewals would take a tenth of a 1 Mbit/s line.
@@ -138,3 +138,22 @@ The manual leaves these out, since a user need not know them.
 - `tidy` also mends what 0.3.0's moves left, and prints the read cap of a trash that no path leads to.
 - `check -r` leaves out a file that is deleted meanwhile. `revive` first reads each file whole, and `-r` names a link to a deleted file and passes over it.
 - A second `rekey --unshare` names a tree that has hard links, has gained files since, or from which anything has been shared or moved to a share and back. It also names newer aliases and links while anything that it had named is still open.
+
+## The states of a row, as of 0.8.0
+
+| State | Listed | What another process does on seeing it |
+|---|---|---|
+| 0 named | yes | nothing |
+| 1 new | yes; with a read cap, once the file exists, but on a mount at once | makes the file, empty, if it is not there; drops the entry if its maker has given up, and deleted the file |
+| 2 closing | until the directory is marked as emptied, or deleted | then takes the entry to the trash, or drops it |
+| 3 expected | no | discards it 15 s after its last renewal, or after a day if nothing has arrived |
+| 4 held: removed, but still open on a mount, or on its way to the trash | no | discards it 15 minutes after its last renewal, or takes it to the trash |
+| 5 discarded | no | deletes the file, and drops the row |
+
+A new tree from `cp -r` or a synced folder takes one expected row, for a *scaffold*: a directory that lists the keys of all its files and directories as plain files. The save that names the tree discards the scaffold as a plain file.
+
+A directory's time changes only when a name in it does. Its other saves keep the time of the header before, and its
+entry's `sequence` may hold that time, in microseconds, in place of a number. So does that of a link which leads through a pointer.
+
+A link, an alias or a cap that was handed out keeps nothing alive. It stops working when the file or directory loses its last
+real name, counting those in the trash. `ls -r` shows what is in a directory under only the first of its names.

@@ -76,3 +76,22 @@ Copying at every move would end that, and would make each move an upload. The co
   And it is still not whole. A bare cap does not say whether it was handed out, so links between two bare caps must either all be refused or stay open. Links that older releases made stay open too.
   No cure that allows the link exists. Both names are one file under one key, which the share's readers have. So a later save is hidden from them only if the file gets a fresh key, and every remaining name must learn that key.
   The remover may be a colleague who can reach none of those names, and whatever he can write, the share's writers can read. That leaves the next saver, who may hold only a cap, or one of several names. Not taken.
+
+## The rules, as of 0.8.0
+
+A *share* is a directory whose cap was handed out, or that the path reaches by a link, a bare cap or an alias that was added by its cap. Your own aliases and mounts make no share.
+Whoever has a share's cap can keep the key of everything in it. So what is moved out is copied to fresh keys, and the original goes to the share's trash.
+`tenfold mv`, the API, WebDAV, fsspec, the app and synced folders do that themselves. A mount answers `EXDEV`, and programs such as `mv` then copy. Such a program can remove only the files that nobody has saved since its rename; for the others it gets `EBUSY`.
+
+The move is still atomic. One verdict names the copy, trashes the original and *closes* each of its files and directories, whose headers have the verdict's key:
+
+    section MOVED_OUT = verdict's secret XOR H("moved-out-mask", file's secret)
+
+An edit that meets an open verdict calls the move off, and the mover copies the change and tries again, eight times in all. An edit that meets "done" is refused, until the original is restored.
+
+- The move uploads everything, and needs room for the copy. The original's space is freed as any trash is.
+- Earlier versions stay with the original, and so do caps that were handed out. Your aliases, and links inside the tree, lead to the copy.
+- A file that keeps a hard link outside the tree is copied, and stays open under that name.
+- `restore --at` also copies what it takes out of a share.
+- `ln` is no move. A hard link to a file of a share is the same file, with the same keys.
+- What release 0.7.0 has moved out kept its keys. It counts as a share itself until you [unshare](../docs/cli.md#taking-caps-back) it.

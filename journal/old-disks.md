@@ -88,7 +88,7 @@ Each rule was left out of the model with old disks known (`key_notes` in `model/
 
 | Copy | It lags by | It catches |
 |---|---|---|
-| `progress/` in the server's own folder, beside its keys | Nothing, or about 10 ms while that disk is slow; 30 s after a power cut. A [note](../docs/store.md#notes) there is synced before a notice is confirmed | A data folder that was restored or emptied |
+| `progress/` in the server's own folder, beside its keys | Nothing, or about 10 ms while that disk is slow; 30 s after a power cut. A [note](../docs/format.md#the-data-folder) there is synced before a notice is confirmed | A data folder that was restored or emptied |
 | Its fellow holders' memory, signed and sent with heartbeats | 3 s; a minute if they restart | A whole machine that was rolled back |
 
 A save waits for the first, so keep the server's own folder on a disk that syncs promptly. After three syncs in a row of over 5 s each, a server logs an error and hands its slots over, until a sync is quick again. A copy is made only of what is already on disk, so a folder that is behind one has lost something.

@@ -63,3 +63,17 @@ The hush and the reuse of SQLite's journals went at the same time.
 | A SQLite commit | 0.27 s | 0.41 s |
 | `git status`; `git commit` | 4.4; 6.7 s | 9.7; 15 s |
 | A move between directories, in round trips | 7 | 8 |
+
+## What the old cap shows, as of 0.8.0
+
+| Case | The old file's cap |
+|---|---|
+| Another file is renamed over it | shows the new file |
+| One program renames it aside, gives its name to another file and removes it, as vim does, within 10 s and 10 s for each MB, up to 5 minutes | shows the new file. What another device saves meanwhile becomes a conflict copy |
+| It is renamed and stays, as a rotated log or a kept backup does; or it is removed later, or by another program | stays with the old file |
+| It has another name from `ln` | stays with the old file. A pointer belongs to the one name that it was made for, and ends with that |
+| It is replaced while it is being [unshared](../docs/cli.md#taking-caps-back) | stops working |
+| It is replaced by a symlink or a link, by `create(replace=True)`, or by a rename with `keep_cap=False` | follows the file into the trash |
+
+A file that is renamed over another keeps its own cap as well. That outlasts further saves if `tenfold cap` or `GridPath.cap`
+gave it out, for up to eight caps of one name, its first among them. Later ones end at the next save.

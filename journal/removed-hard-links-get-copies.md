@@ -61,3 +61,13 @@ Both releases ran the same commands on real processes, with two members and quot
 **Later.** [A refusal](removed-hard-links-refuse.md) took the place of the warning, and of most copies that outlasted `unshare` and `rm --final`.
 
 **Tests.** `tests/members/test_link_copies.py` cuts off the removal, seven ways of ending and the restore at each step, and races them.
+
+## The rules, as of 0.8.0
+
+While its file lives, a removed hard link takes no space, and comes back as a hard link, with any edits made under the other name.
+The file does not end under it, unless it is deleted by its cap.
+To `unshare` it is a name like any other. One in the tree gets the fresh keys, and one outside keeps its file from being unshared.
+If the link is in a trash that you can reach, `rm --final`, `trash empty` and expiry leave the file too, unless they take the link as well.
+If it is out of your reach, they give it a copy, and so does `unshare --links copy`. A rename over the file always does. The copy is charged to whoever made it, and without room the command is refused.
+
+The file's former writers can work that out. So once the file has ended, a [verdict](../docs/design.md#moving) records the copy's content, and a restore takes no other. They can still destroy the copy, as they could the file of a hard link that is in use.

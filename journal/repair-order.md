@@ -150,7 +150,7 @@ Both the fetching server and its sources work in this order:
 3. Copying ahead of a planned move.
 
 Repair plans its transfers within the volunteer's [`bandwidth`](../docs/design.md#sharing-a-home-line). While members are using a server, it keeps as much in flight
-as delays small requests by under 15 ms, within its [budget](../docs/protocol.md#a-servers-budget), and gets a quarter of the disk.
+as delays small requests by under 15 ms, within its [budget](../docs/design.md#overload), and gets a quarter of the disk.
 A share that is being uploaded is left to its writer while new parts keep coming. A repair that fails is tried again at least every 15 minutes.
 
 A file that has seven shares and lacks several is rebuilt once. A server with over 32 files waiting uploads their shares to the other holders that have

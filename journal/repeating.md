@@ -30,3 +30,11 @@ key, so the record could not move. They are now hashed with a salt that goes alo
 keeps that: merging by the higher number would silently skip the edits of a program that counts for the new file.
 
 A 65th name is refused. Dropping the oldest would let its first edit be applied again.
+
+## Counts and renames, as of 0.8.0
+
+A rename over a file that has [`once` counts](../docs/api.md#repeating-an-edit) is refused, since a repeated edit could then apply twice.
+
+An edit numbered 1 that comes by name first lists each directory on its path, and signs each row on it. It is refused if that name's former file may have it: a renamed file remembers its last 16 names,
+and a directory the last 256 such edits whose files or directories were moved out of it. For edits that came by cap, a move reads up to 64 entries of its tree and notes their counts.
+If there are more, or one cannot be read, every edit numbered 1 through the old name is refused. A directory keeps its last 24 notes.

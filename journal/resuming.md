@@ -100,7 +100,7 @@ locked for as long as the process lives. Ctrl-C or an outage leaves it there, an
 
 | Destination | The ticket is found by | It holds | The key is used again if |
 |---|---|---|---|
-| A name | the directory and the name | which [expected row](../docs/directories.md#nothing-is-left-behind) has the key | that row is still expected, so the file never had a name |
+| A name | the directory and the name | which [expected row](../docs/design.md#directories) has the key | that row is still expected, so the file never had a name |
 | None: the cap is printed | the source's size | the cap | the file is absent, so the cap was never printed |
 
 Servers may keep the parts that they were sent, and a key opens everything that was sealed under it. So the ticket also holds a

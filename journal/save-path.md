@@ -112,3 +112,14 @@ the bytecodes. A server needs 158 µs for a write when writes arrive in batches,
   it runs, and the bare floor rises from 1.2 to 1.6 ms too. That is most of why an open loop at a low rate is slower.
 - That `py-spy --nonblocking` would rank a server's functions. It gave a third of the samples to `fdatasync` and lost
   most of the rest. Counting bytecodes, and timing frames from the device, were steady even on a loaded machine.
+
+## The least work for a small save, as of 0.8.0
+
+| For each small save, a holder | Why it cannot do less |
+|---|---|
+| Checks one signature, its record, and the path against both roots | It may store nothing that it has not proved |
+| Builds the new version's path in memory | Readers need it, and it spares every disk read |
+| Writes one block of the log and syncs it | The acknowledgement means that. Saves that arrive together share the sync |
+| Checks the notice's signature, and writes and syncs a second block | The call [returns only then](../docs/design.md#saving) |
+| Writes a mirror of each block, without a sync | One bad sector must not make it forget a save unknowingly |
+| Overwrites one sector beside its keys, without a sync | It [shows up a restored backup](../docs/design.md#old-disks) |

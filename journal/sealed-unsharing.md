@@ -45,7 +45,7 @@ With real processes, after a `kill -9`: `mv` exits with 4, a mount says `EBUSY` 
 1. Each of the file's names records the fresh key in `next_cap`.
 2. The content is copied. That needs room for a second copy of up to eight files at a time.
 3. **The old file is closed**, by a save on the very version that was copied. Its caps now say that it is deleted, and its names lead to the copy.
-4. The entries are rewritten, and the old file and its pointers are deleted. That is [final](../docs/protocol.md#deletions), even for a changed client.
+4. The entries are rewritten, and the old file and its pointers are deleted. That is [final](../docs/design.md#deletions), even for a changed client.
 
 So every confirmed write is in the copy, wherever the command is cut off. Until it is then repeated, a file that has a
 `next_cap` cannot be linked or moved to another directory. A copy that is refused for room is called off, and so is one whose file is restored from the trash.
@@ -84,3 +84,17 @@ So it refuses a tree that has links which lead out with a write cap, and names t
 | None | Is refused | Gets a read cap instead. A hard link is restored as a copy |
 | `--links copy` | Is replaced by a copy of its file or tree, and of whatever that tree's links lead to. The originals stay | Gets a read cap instead |
 | `--links keep` | Stays, and its caps go on working | Stays |
+
+## What a member sees, as of 0.8.0
+
+`tenfold unshare PATH` copies a file or a tree to fresh keys, which needs room for up to eight files at a time. Each old file is closed by a save on the very version that was copied,
+so every confirmed write is in the copy. Earlier versions are erased, so at a terminal it asks first, unless you add `--yes`. If the command is cut off, repeat it. A colleague can finish it too, but cannot mend your aliases.
+
+Links in the tree and the member's own aliases get the new caps. A file with a hard link outside the tree is left, and reported.
+Until the command ends, the finished directories are [*sealed*](sealed-unsharing.md): no name can be moved or linked between one and another directory. Commands exit with 4, a mount says `EBUSY`, and a synced folder waits.
+A killed command's seal can be lifted by a repeat at once, and by others after 15 minutes.
+
+### Links that lead out
+
+`unshare` cannot take back the caps of a file outside the tree, and any writer of the tree can move a file out and put a link in its place.
+So it refuses a tree that has links which lead out with a write cap, and names them. Remove them, replace them by copies with `--links copy`, or let their caps go on working with `--links keep`.

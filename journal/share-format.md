@@ -132,17 +132,17 @@ the old leaf only if the chunk is the same. That trial ciphertext is never sent:
 | `salts` | the secret from which a large change's [salts](../docs/format.md#sealing) are derived |
 | `cache`, `properties` | the keys of a file's part of a [device's cache](../docs/design.md#the-devices-cache), and of its WebDAV properties on the device |
 | `extents`, `nonce` | the key and the nonce that seal a table of [extents](../docs/format.md#extents) |
-| `child-mask`, `digest-mask`, `aliases`, `names`, `lease`, `lease-mask` | [directories](../docs/directories.md), and [the mount's locks](../docs/mount.md#the-lease) |
-| `move-verdict`, `link-verdict`, `first-register` | [moves and hard links](../docs/directories.md#moving) |
-| `trash`, `trashes`, `no-file`, `removed`, `restored` | [the trash](../docs/directories.md#the-trash) |
-| `seal`, `seal-mask`, `unshared` | [taking caps back](../docs/directories.md#taking-caps-back) |
+| `child-mask`, `digest-mask`, `aliases`, `names`, `lease`, `lease-mask` | [directories](../docs/design.md#directories), and [the mount's locks](../docs/format.md#a-mounts-lease) |
+| `move-verdict`, `link-verdict`, `first-register` | [moves and hard links](../docs/design.md#moving) |
+| `trash`, `trashes`, `no-file`, `removed`, `restored` | [the trash](../docs/design.md#the-trash) |
+| `seal`, `seal-mask`, `unshared` | [taking caps back](../docs/cli.md#taking-caps-back) |
 | `ancestor`, `ancestor-mask` | the directories that one was made from by `unshare`, in section 134 |
 | `change-log`, `change-log-mask` | the secret and the read cap of a [synced directory's change log](../docs/design.md#the-change-log-and-the-sweep) |
 | `offer`, `offered`, `combined`, `mailbox` | [combined appends](../docs/design.md#many-appenders): an offer's key and digest, a receipt, and a writer's signature for a mailbox |
 | `header`, `claim`, `notice` | a statement's id, and the signature over that id |
 | `badge`, `credit`, `authored` | [authors](../docs/format.md#authors) |
 | `pass`, `deed` | the cooperative's and the owner's signatures |
-| `hello`, `roster`, `move`, `tenure`, `holder`, `term`, `council`, `progress`, `succession` | signatures of the [protocol](../docs/protocol.md) and of [membership](../docs/design.md#membership) |
+| `hello`, `roster`, `move`, `tenure`, `holder`, `term`, `council`, `progress`, `succession` | signatures of the [protocol](../docs/format.md#messages) and of [membership](../docs/design.md#membership) |
 | `invited-seed`, `device-seed`, `code`, `code-block` | hashes in invitations |
 | `edition`, `quota-shelf`, `quota-node` | the name by which a patch is asked for, and the tree over the [list of quotas](../docs/design.md#rosters-and-addresses) |
 | `record`, `roster-mark` | a [key file's](../docs/format.md#key-files) checksum, and a [roster's mark](../docs/design.md#rosters-and-addresses) |
@@ -156,3 +156,14 @@ the old leaf only if the chunk is the same. That trial ciphertext is never sent:
 | `L` | a leaf: the top of a piece tree |
 | `o`, `m`, `O`; `p`, `n`, `l` | an [opener](../docs/format.md#openers), the mask of its tag, and its lock; as `P`, `N` and `L`, in a chunk that has one |
 | `T` | an inner node of the file tree |
+
+## Smaller reasons, as of 0.8.0
+
+Only holders of the write cap can compute derived salts. A server learns just that two changes to the same base put the same run in the same place. A small change keeps its random salts if it is tried again unchanged.
+
+In the piece tree, 24 bytes are enough: a server needs a second preimage, at 2¹⁴² hashes or more, and only the writer can use a collision, at 2⁹⁶.
+
+With an opener, 18 bytes are as strong as 24: two nodes can collide only under one lock, and a chunk that unseals has a lock that its writer cannot choose.
+
+Section 130 tells a synced folder that its own copy may be the newer, and `follow` compares section 149. By section 146, a synced folder that has the file by a link or an alias leaves its own copy as it is.
+By section 156, a removed tree that has the file counts as unchanged. Erasing follows section 177, and section 175 where the first pointer's versions have given way.

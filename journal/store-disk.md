@@ -1,7 +1,7 @@
 # The store on a full hard disk, and under damage
 
 **Decision:** keep every row in memory, keep a copy as its hash tree cut off at blocks and maps, mirror everything but
-records sector by sector, and give the disk one queue. [docs/store.md](../docs/store.md) describes it. It replaced the
+records sector by sector, and give the disk one queue. [The design](../docs/design.md#the-store) describes it. It replaced the
 page trees, index and manifest of [store.md](store.md) in `c0dfca1440067dc345109f658a156efe8c8e29fb`; the log, the packs
 and the simulated disk are that design's.
 
@@ -257,3 +257,16 @@ edits ended as unknown. A save now waits for the cleaner instead. That alone was
 Less than 128 KiB of dead bytes in a pack is worth a copy only for a waiting save. While there is room, the pack that is
 being filled is left until a sixty-fourth of the store is dead in it. Packs are a thirty-second of the store,
 from 2 to 128 MiB, and smaller on a disk of under 128 MiB.
+
+## Space and the log, as of 0.8.0
+
+- The last fifth of the disk is [kept](../docs/keeper.md#quotas) for repair and for overwrites. A disk with under two free inodes counts as full.
+- On a full disk, reads, restarts, claims and deletions go on, and so do edits in place of up to 32 KiB of records while the ballast lasts. `status` and `doctor` name the server. On btrfs or ZFS all of this needs the ballast.
+- Dead space comes back after a checkpoint, by copying what is live out of a pack: once an eighth of it is dead on an idle store, and three quarters on a busy one. That copy can briefly pass the volunteer's limit.
+- A deleted file keeps its last header, so that it stays deleted: about 1.6 kB of disk, and no memory.
+- The ballast is given up in steps, so that small edits in place work until five eighths are left, and those of directories until half is. It has up to a sixteenth of the data, from 128 KiB to 32 MiB, and in busy times more, for the records that are only in the log.
+- The catalog takes about 8 kB for each file, with the room that is held ready for rows to grow. An empty store takes about 220 KiB.
+- On a disk of its own, the log has its full size from the start, up to 128 MiB, so no save waits for it to grow. A notice waits for two syncs in a row only if an earlier change to its file is still unsynced, or over 80 notices are waiting.
+- A pack of earlier versions is emptied once a third of it is dead. Before history gives way to a full disk an eighth is enough, and when repair needs the room a 32nd.
+- A superseded version stays readable for 5 s, and to a member whose own pin names it for as long as that lasts.
+- Format 2 had no graves, no spares and no mirror of leaves, and its log's frames had the records and then both mirrors. It kept a map in two or three mirrors, and such a map is written again when it is next read.

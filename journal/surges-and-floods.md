@@ -65,3 +65,50 @@ On 1,000 servers in a storm, `Budget.review` took 6% of all processor time, sinc
 History's minimum, 40 requests a second, is repair's 10 while a server is late. Neither has been measured at scale by itself.
 
 One read there was told that its file was damaged, and to revive it. One holder that lacked the chunks, as a stand-in does, was enough for that verdict when the others were late. It is now given only if the silent and the overloaded could not make three.
+
+## The rules under load, as of 0.8.0
+
+A server that is over 10 ms late reads all that has arrived, and works in slices, between which its replies leave (`server/serving/queue.py`). Within each row, members take turns.
+
+| Requests | Share of its turns |
+|---|---|
+| Notices, polls, heartbeats, endorsements, and a `Look` with `only_asks` | Half |
+| Reads, and a write whose claim has had its turn | A quarter |
+| Members' other requests; other servers' | An eighth each |
+| A write whose notice came in under half of its wait, less 25 ms | None while others wait |
+
+Seven others have stored such a write, so it is *put off*: both requests are answered `busy`, and stored when there is time. The file's next write waits 0.3 s for its notice too.
+If none comes, or a device repeats a notice that it cannot do without, the server is needed, and stores them all. Beyond 64 MiB, or 256 writes to one file, it leaves them to repair. So a weak server spends its time on the files that cannot do without it.
+
+Every file has a place on a dial that turns once in 4 s. An overloaded server admits new reads and claims only on an arc of
+that dial, so a file's holders refuse it together, and every file's turn comes round. The arc halves for each 150 ms that requests
+wait beyond 0.6 s. A queue that is gone within a quarter of a second, as after a pause, does not count. A read or claim that has waited 2 s in a lasting one is refused.
+
+A write that its save needs is never refused, since that would cost more than it saves. Instead `Stored` and `Report`, which also carry the server's date, say that the server is overloaded, however few devices make it so. Once four of a file's
+holders have said so, and until they say otherwise or 30 s pass, a device
+
+- keeps fewer operations under way, down to two, except on files that have seven prompt holders. If its queue grows for 7 s, or 3 s after refusals, calls that have waited 10 s fail as overloaded, with nothing sent.
+  Where twice as many come as start, that wait falls from 5 s to 1 s. Just after holders were lost, it is five times the timeout. A caller that starts many calls at once, and then waits, is not refused;
+- waits up to 0.5 s for the last holders before it polls the council;
+- after four refusals, or while answers are 0.6 s late, first asks one holder other than the three latest, by a `Look` with `only_asks`, and waits if that is refused: 0.1 s at first, and up to 3 s. The arc for other requests is 16 times as wide.
+
+A device with up to six operations refuses none of them, and asks for up to six times its timeout while refusals say that other files are being served.
+A write that four holders leave unanswered for 2 s asks one of them the same question. If that says "overloaded", the write keeps its place in their queues for up to five timeouts, and polls nobody.
+
+A program that outruns its own processor for 7 s has its oldest calls refused too, while over 1,024 wait.
+An operation that fails in this way raises `OverloadedError`, an `UnavailableError` (exit code 3), and was not applied. A server logs when it starts and stops refusing.
+
+These bounds come on top of [those that a caller meets](../docs/format.md#limits):
+
+| What | Limit | Past it |
+|---|---|---|
+| Requests that a server has half received | 256 MiB in all | The oldest is dropped, and its caller sends it again |
+| Replies that a server keeps in case they were lost | 16 MiB in all | The oldest is dropped |
+| Saves that a device has on their way | About 2 s of its line, and 3 to 64. Small and large ones, and new files, are counted apart | They wait |
+| Refused writes that wait for their base | 32 MiB, and half for one member | They are dropped |
+| Stripes that wait to be taken | 32 MiB, each for 30 s | The device sends those shares itself |
+| Parts that a server takes within half a second of another device's small request | 16,384 chunks a second in all | Each waits, for half a second at most |
+| What a device holds for a server that is silent for 1 s | 32 more requests | They fail at once |
+| An operation that makes no progress | 10 s (`timeout_s` of `connect`) | Unavailable, or unknown |
+| Addresses being tried for `Reach` | 64 on a server | `busy` |
+| Sessions that an introducer passes on | 8,192, and as many whose callers have not shown their cookie | The one that was silent longest is dropped |

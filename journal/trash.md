@@ -62,7 +62,7 @@ In the simulator, `remove()` returns after one round trip, where it took two. Th
 ## Every case, as of 0.6.0
 
 A removed entry first becomes a held row whose key ends in a label. Half a second later it is added to the trash under the label and
-its name, by an edit that finds the row still there. Restoring drops the row, and is then a [move](../docs/directories.md#moving). The row of a symlink or link has
+its name, by an edit that finds the row still there. Restoring drops the row, and is then a [move](../docs/design.md#moving). The row of a symlink or link has
 the key of a file that is never made, and the entry in its `digest`.
 
 | Removed | The trash gets |
@@ -70,9 +70,9 @@ the key of a file that is never made, and the entry in its `digest`.
 | A file, symlink or link; a tree, by `tenfold rm -r`; a file that a symlink or link replaces | its entry, with the letter `r`. The caps work until that is deleted |
 | An empty directory, or a tree that a synced folder removes | its entry, with `e`. An empty one refuses new names until it is restored |
 | A journal or write-ahead log that SQLite or DuckDB itself removes on a mount, under its lock on the database | its entry, with `s` |
-| A hard link whose file has another name in use | a link to the file, with the register's number in `former_register`. It does not count as a name, and [gets a copy](../docs/directories.md#removed-hard-links) if the file ends |
+| A hard link whose file has another name in use | a link to the file, with the register's number in `former_register`. It does not count as a name, and [gets a copy](../docs/format.md#registers) if the file ends |
 | A name that the same process made in the last 5 s, such as a journal | nothing, unless it has replaced another, was renamed, has an earlier time, or anyone else has saved to it. Only the version that was seen is deleted, and a later one goes to the trash |
-| A file that `tenfold mv -f` replaces | a copy under a fresh key, made before the rename, since its own [caps stay with the name](../docs/directories.md#a-name-keeps-its-cap). Nothing if it is empty. The copy may pass the quota by 1 MB, provided that you are at most 0.5 MB over after the move. Only your own file that never had a hard link counts as freed by that. If that is not enough, the trash gives way as for any save, but not the same command's other copies. If it cannot be made, nothing is moved. An edit that comes after it is kept as a [conflict copy](../docs/directories.md#a-name-keeps-its-cap) |
+| A file that `tenfold mv -f` replaces | a copy under a fresh key, made before the rename, since its own [caps stay with the name](../docs/design.md#a-name-keeps-its-cap). Nothing if it is empty. The copy may pass the quota by 1 MB, provided that you are at most 0.5 MB over after the move. Only your own file that never had a hard link counts as freed by that. If that is not enough, the trash gives way as for any save, but not the same command's other copies. If it cannot be made, nothing is moved. An edit that comes after it is kept as a [conflict copy](../docs/design.md#a-name-keeps-its-cap) |
 | A version that a synced folder replaces by what [may be a backup's](../docs/synced-folder.md#nothing-is-lost) | a copy under a fresh key and a conflict name. If the quota has no room, the save is refused. Unless the file has an older time, its label's four digits are `ffff`, and it gives way before any other entry |
 | A file that is overwritten in any other way, or replaced by a rename through any other front end | nothing: that is a save |
 
@@ -124,3 +124,42 @@ A member who is refused because the trash is charged to a colleague takes its co
 
 No path leads to the trash of a directory that release 0.3.0 deleted or unshared. Until it expires, `tenfold tidy` prints its read cap to each member who has put something there,
 and `cp -r` copies from it. In the copy, a name that its label makes too long is cut to 255 bytes.
+
+## The rules, as of 0.8.0
+
+A removed entry becomes a held row whose key ends in a label, and is then filed in the trash. Its caps read it until it is deleted there.
+The letter is `r`; or `e` for an empty directory or a synced folder's tree, `s` for a database's spent log or a temporary file, and `c` for an entry that leads to another trash.
+A file that the same process made in the last 5 s counts as temporary. It gives way first, and skips the trash if it is empty or a spent log.
+Overwriting is a save, and its earlier version is in [history](../docs/history.md). The trash gets a file that is [replaced without its caps](../docs/design.md#a-name-keeps-its-cap), and a copy of what `tenfold mv -f` or a synced folder's suspected restore replaces.
+
+### Saves in the trash
+
+A cap does not lead to its file's name. So every file and directory that goes to a trash gets a *notice* in its header before the removal returns. Such a file refuses edits,
+and such a directory refuses new names, with exit code 4. A restore gives the name back first, and then lifts the notices. Either costs one save for each file.
+
+If the command is killed in between, its row still says what is due, and the next writer who looks there finishes it. An entry is deleted only as it was removed. If a save came before the notice, or the remover could not read it, [expiry](../docs/design.md#the-trash) and `trash empty` give it its name back, and it does not give way.
+`tenfold trash restore PATH` also lifts a notice from something that has its name.
+
+Files get notices once the grid has the feature `protocol-6`. A hard link that keeps another name gets none. On a revoked member's file none is posted or counts, since that save would take over its cost.
+On a mount, a program can go on writing to an open file that was removed through that same mount, as on a local disk.
+
+### Restoring
+
+A restore only adds names. A directory comes back with its key, so its caps work again, and with the names that were removed along with it.
+The restore names what it leaves. `--all` brings that back too, except spent logs, which would undo later commits, and temporary files.
+A database comes back with its log, unless it has been saved or replaced since that was removed. If the database has been renamed, history must show that the log was its own.
+If a newer directory has the name, the old names are moved into that one, but never if it is shared or a link: rename it first.
+
+### Expiry
+
+Entries expire after 30 days, by both the device's clock and the servers'. One that was saved to meanwhile gets its name back instead.
+
+A member's list of trashes, with the secret `H("trashes", member's secret)`, has a link to each one that they have added to. Its name is the
+directory's index in hexadecimal, and its time that of the oldest entry. Entries expire at a removal, hourly in a process that keeps running, and in `trash list`, `usage` and `tidy`.
+
+### Giving way
+
+When a save is refused for quota, the device reads the listed trashes, and those under its aliases and the caps that it was given. It deletes
+the oldest entries that are charged to the file's owner, each whole, and saves again. If they would not be enough, it deletes none.
+It passes over what is another member's, or in use. While an entry is out of reach, no newer one goes. A file with [history](../docs/history.md#space) that had its name a day ago gives way only if its versions can stay. Servers hold a deleted file from before today, so at the owner's ceiling only today's give way.
+Restoring and filing may pass the quota by 1 MB.

@@ -72,7 +72,7 @@ async def test_a_directory_is_written_as_specified():
     tail = CHILD.index + tagged(b"read-key", CHILD.body) + bytes(a ^ b for a, b in zip(mask, CHILD.body, strict=True))
     entry = b"\xde\0\4\xa1k\xc4\1f\xa1t\xc4\x60" + tail + b"\xa1m\xcd\x01\xa4\xa1o\xc3"
     body = b"\x94\0\x91\xa5a.txt\x91\xc4" + bytes([len(entry)]) + entry + b"\x90"
-    shown = bytes.fromhex(blocks("directories.md", "hex"))
+    shown = bytes.fromhex(blocks("format.md", "hex"))
     assert shown == b"TFD\3" + len(body).to_bytes(2) + body
     await change(content := Content(), [("a.txt", Entry.for_cap("a.txt", CHILD, owned=True).pack(PARENT))])
     assert content.data == shown.ljust(4096, b"\0")

@@ -1,4 +1,4 @@
-"""Short and long packets take different ways to the cipher. Both must give what docs/protocol.md says."""
+"""Short and long packets take different ways to the cipher. Both must give what docs/format.md says."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""Reads a directory's content by docs/directories.md. It imports nothing of the product."""
+"""Reads a directory's content by docs/format.md. It imports nothing of the product."""
 
 import unicodedata
 

@@ -1,5 +1,5 @@
 /* The loops behind packets.py: cutting a message into sealed packets, and the reverse.
- * docs/protocol.md specifies every byte. */
+ * docs/format.md specifies every byte. */
 
 #define Py_LIMITED_API 0x030B0000 /* So that one wheel serves every Python from 3.11 on. */
 #define PY_SSIZE_T_CLEAN

@@ -8,6 +8,14 @@ Each log that lies apart has a random name, so one that belongs to a missing dat
 
 The log names the last checkpoint, which shows a data folder that has gone back. The data folder's notes show a log that
 has: see `notes.py`.
+
+While the log is apart, the manifests name a format that release 0.7.0 refuses. After a crash:
+
+- If the log is gone or old, but lacks no change to a file, the store keeps everything. Its server catches up before it
+  vouches for others.
+- If the log lacks such a change, which can be up to about a minute old, the store comes up fresh with all other shares.
+- If the data folder is empty or from before the last checkpoint, the store comes up fresh with a new log.
+- If the data folder is another server's, it is not opened.
 """
 
 import logging

@@ -5,6 +5,19 @@ is then marked as lost. If something is gone and nothing says what, the store ke
 values. That makes it *fresh*: it vouches for nothing.
 
 A read that fails shows none of that. If the mirrors cannot make up for it, the store does not open.
+
+| What happened | What the store does |
+|---|---|
+| A record rotted, or a pack is missing | Counts those chunks as missing, until repair has fetched them again |
+| Cells rotted, or one mirror or the manifests are gone | Writes them afresh, from the spares or the other mirror |
+| A row or a logged save is beyond mending | Marks that file as lost, until it has adopted its state from others |
+| A log, a file of graves or the whole catalog is gone | Logs an error, and comes up fresh |
+| Reads fail in both manifests, both mirrors or several blocks of the log | Refuses to start, and gives nothing up |
+| Some files were put back from a backup | Claims only the chunks that it has, and may count as fresh or old |
+| The folder is in a newer format | Refuses to open it, and changes nothing |
+
+Maps and graves survive the loss of any eight cells in each stripe of sixteen. The log and the catalog are stored twice,
+and the catalog has one spare for every eight cells as well.
 """
 
 import logging

@@ -1,4 +1,4 @@
-"""Directories: ordinary files that map names to caps. docs/directories.md specifies them.
+"""Directories: ordinary files that map names to caps. docs/format.md specifies them.
 
 A call goes from `path.py` (a place on the grid, which `location.py` looks up) through `directory.py` (one directory, by
 name) to `table.py` (its file). No modules here import each other in a circle, and `make lint` checks that.

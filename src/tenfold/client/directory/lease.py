@@ -3,6 +3,13 @@
 A small file beside it, whose key follows from the file's own, holds the token of that device. The holder saves it again
 every few seconds. Another takes over once it has itself watched one version for the whole term, so no two clocks are
 ever compared.
+
+The device that takes over rewrites the locked file's first byte as it is, which refuses any save still on its way. A
+lease that lost disks have left unavailable is revived with a token of nobody's, so the first lock afterwards waits a
+term.
+
+A lease is deleted with its file. It counts against whoever first locked the file, and may pass that member's quota by
+the overdraft. Beyond that, the next member to lock the file takes it over.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The gateway's two requests over HTTP. docs/protocol.md describes them. No ticket or caller is ever logged."""
+"""The gateway's two requests over HTTP. docs/format.md describes them. No ticket or caller is ever logged."""
 
 import asyncio
 import ipaddress

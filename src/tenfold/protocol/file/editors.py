@@ -8,6 +8,23 @@ has one entry.
 One fast clock makes every mark look old. So an entry is forgotten only if a later one, the *milestone*, is old too. The
 first mark of a fast clock must itself grow old before those just under it can go. While a list is long, a writer
 therefore leaves one of its own tags in now and then.
+
+A writer makes its list in these steps:
+
+1. Its mark is the highest of its sequence number, its clock in microseconds capped at 2**52, and one more than any mark
+   in the base's editors.
+2. It copies the base's editors and `forgotten`. It leaves out the tags that it *replaces*: its own earlier ones, except
+   those of other edits that still wait for their outcome.
+3. It drops the entry with the lowest mark, and raises `forgotten` to that mark, while there are 256, or while there are
+   more than 12 and the lowest is at least 30 s below a mark of the base that is at least 120 s below its own. If 13 to
+   254 are left, it puts the base's own tag back, provided that its mark is at least 30 s above them all.
+4. It adds its tag with its mark.
+
+A version that combines appends also leaves out the tags that the offers replace, makes room for the offers in step 3,
+and lists each with the mark that its device chose. The writer's mark is raised above them all.
+
+A new or revived file has no base. It lists the tags that it replaces, each with the mark 0. A revived file's
+`forgotten` is one below its own number.
 """
 
 from collections.abc import Collection, Mapping
