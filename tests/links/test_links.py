@@ -1,6 +1,7 @@
 """The member's side: what a link stores, lists and frees."""
 
 import json
+import sys
 import time
 from unittest import mock
 
@@ -130,3 +131,29 @@ def test_the_keeper_names_the_gateway_and_taking_caps_back_ends_links(make_grid)
     coop(grid, "gateway", "--none")
     publish(grid)
     zoe("link", "create", "home:f", code=4)
+
+
+DIES_ONCE_THE_ALIASES_HAVE_MOVED = """
+import os
+from tenfold.client.api import rekeying
+
+async def move_and_die(*arguments, move=rekeying._move_list):
+    await move(*arguments)
+    os._exit(9)
+
+rekeying._move_list = move_and_die
+import tenfold.__main__
+"""
+
+
+def test_taking_caps_back_ends_links_although_it_was_killed_and_repeated(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    coop(grid, "gateway", "https://gateway.example.org", "--page", "https://example.org/links")
+    publish(grid)
+    zoe("put", "-", "home:f", stdin=b"f")
+    ticket = Code.parse(zoe("link", "create", "home:f").text).ticket
+    code = coop(grid, "rekey", "zoe").text
+    publish(grid)
+    zoe("rekey", code, "--unshare", program=[sys.executable, "-c", DIES_ONCE_THE_ALIASES_HAVE_MOVED], code=9)
+    zoe("rekey", code, "--unshare")
+    assert b"deleted" in grid.cli("get", ticket, code=3).stderr

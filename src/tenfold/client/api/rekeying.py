@@ -149,9 +149,9 @@ async def take_caps_back(home: Path) -> dict[str, str]:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
             await end_grants(grid, grid.secret, moved.lists_secret)
+            await _revoke_links(grid)  # Once the list has moved, a repeat no longer comes here.
             is_unread = not await _move_list(grid, moved)
             write_record(notes, progress := replace(progress, unread_list=grid.secret * is_unread))
-            await _revoke_links(grid)
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
         if progress.unread_list and not is_unread:
