@@ -2,5 +2,69 @@
 
 ## The problem
 
-When 36% of [1,000 full servers](a-thousand-full-servers.md) lost power for 10 s, 32,000 saves failed and the grid had not recovered a minute later. About 4,400 slots went to stand-ins, most of them after their holders were back.
+When 36% of [1,000 full servers](a-thousand-full-servers.md) lost power for 10 s, 32,000 saves failed and the grid had not recovered a minute later. About 3,300 slots changed hands, most of them after their holders were back.
 [Roll calls](roll-calls.md) had made each replacement quick, and so all of them began in the same second. Every core was busy from then on, and the restarting servers had to compete with their own replacement.
+
+A change of holder takes about 350 polls and 700 signature checks, and each is made twice, since the slot has to go back. The servers had a tenth of a core each to spare, so we tried to avoid that work and not to tune it.
+
+## The design
+
+`protocol/membership/outages.py` has the rules. No quorum, message or stored byte changes. Any replacement was already allowed at any time, and so was its delay.
+
+| Choice | Why |
+|---|---|
+| A census of up to 64 neighbours | A council cannot tell: eight of its 21 are silent in most groups of a 36% cut, and also in the unlucky groups of a 15% storm, which do need stand-ins. Heartbeats take 7 s |
+| At least ten must be silent | So one group's bad luck never counts, and a blocked save still takes about 3 s |
+| Turns of 12 to 20 s | They spread the work if the servers stay away, and leave time for the promise of 30 s |
+| Returns prolong the wait | Most takeovers came after the return, while the last servers were still starting |
+| A restarted server waits too | It may lead a group before the other victims are up, and its own census then finds too few silent |
+| Putting versions on the shelf waits like repair | It had no budget at all, and on 1,000 servers history took more processor time than the saves did |
+
+**The price is paid in the dark.** Saves to groups that cannot save now wait until the servers are back, or 12 to 20 s. On 14 cores, where quick replacement worked, about 720 of 900 saves of those ten seconds take over 2 s, against 125 in an earlier run.
+A server cannot know whether the grid has the capacity, so all wait. An outage of 30 s to two minutes still causes all the takeovers that block saves, only spread over 8 s. That was not measured at scale.
+
+## Each step
+
+`python -m bench.simulated_cut` counts requests exactly. Each row adds to the one above.
+
+| | Takeovers | Servers' polls | Over 2 s: of 210 in the cut | Of 220 in the next 10 s |
+|---|---|---|---|---|
+| Before | 220 | 46,378 | 48 | 1 |
+| A census of fellow holders | 16 | 17,563 | 140 | 36 |
+| Of other councillors too | 0 | 13,617 | 151 | 37 |
+| A returning server is sent each view once, and not for each old heartbeat | 0 | 9,128 | 151 | 29 |
+
+A poll's answer also counted the server's room each time, which was 5% of all processor time in the cut. It now does so once a second. Returning holders, and late servers, ask eight endorsers first and not all. Neither was measured by itself, nor was putting repair and history off.
+
+At the real size, two grids ran side by side on a quiet 32-core machine, with RAM disks and the profile on. The old code is `0378c6a8`, and the new `49c5404d`. No answer was wrong.
+
+| Cores | Code | Saves that fail | Over 2 s, from 10 s after the return | The median falls under 1 s, after the return |
+|---|---|---|---|---|
+| 6 | Old | 5, 153 | 3,415, 3,369 | Not within 60 s; after 50 s |
+| 6 | New | 1, 11 | 1,604, 2,230 | After 30 s; 40 s |
+| 14 | New | 4, 11 | 0, 0 | At once; after 10 s |
+
+Some reads in every run found only three holders, so this grid had a group that lost seven, whose calls gave up after 10 s. That most likely explains the failures on 14 cores, which all began in the dark. They were not counted apart.
+
+## Waiting calls
+
+On six cores the restarts were still starved, now by devices. A thousand waiting calls sent 3,100 polls and up to 3,400 looks a second, and the servers took so long to start that the groups' turns came.
+
+- A read that found a failed save on six holders asked them all again about 13 times in 3 s. With fewer than seven answers it now asks four or five times.
+- A call whose group cannot save asks one missing server a second, and repeats its round when enough are back, or after 8 s (`peers/vigil.py`). It waits for up to 50 s in all, where it was 10 or 30.
+- On a late server, each turn comes 8 s later.
+
+The first two together cut what six blocked calls send to the survivors in 16 s from 890 requests to 482. The second by itself was tried in one pair of runs side by side, with 20,000 shares and four busy cores: 100 saves were slow from 10 s after the return, against 226.
+These three were not measured at the real size.
+
+## Wrong guesses
+
+- **Only those who poll need a census.** Servers that no alarm had reached became leaders once most were back, knew of no outage, and replaced the rest. Heartbeats now start a census too.
+- **Heartbeats show the returns.** A server may have no fellow among those that return in some 4 s. It sits on 21 councils, though, and sees every restart there.
+- **The repeats of whole calls are the load.** Waiting for the missing servers changed nothing in the first test. Most requests were one read's questions within a single attempt.
+- **Starting servers cause the flood of views.** It was the heartbeats that had queued up for them while they were dead.
+
+## What is left
+
+Six cores still miss the target of no failed save. In the dark, servers spend twice as much on the network as in the calm, and devices fill a core, most likely by dialling the dead.
+Ten shares after a 15% loss still take 6.2 to 6.8 days.
