@@ -1,0 +1,69 @@
+# Trees of small files: one step up, an index of names, and an older `stat`
+
+**The problem.** 20,000 files in 4,949 directories took 53 minutes to upload from a synced folder, at 60 kB each, and 1,537 failed as overloaded. Listing them took 218 s. `git status` on a mount took 35 s.
+[Earlier work](small-files.md) had used 25 files to a directory. With four, directories cost more than files: a file is 24 kB, and a directory about 160 kB, in five saves. Each level also took a plan.
+
+`python -m bench.field trees --easy --servers 10` times each way in. Every run here was on 32 cores at a load of 35 to 110, so trust the bytes more than the times. No quiet run has been made.
+Its rows for fsspec and WebDAV have not been run, and it has none for the app.
+
+## A new tree in one step
+
+| Option | Saves for a directory | Verdict |
+|---|---|---|
+| Make all the directories first, and then add files as before | 4 | Ends the plans for each level, but by count still 49 kB a file. Not built |
+| Build it unseen from the top down | 1 | A row has its file's digest, masked by a header that does not exist yet, and a file that fails takes another save. Not built |
+| From the bottom up, with keys that follow from one seed | 1 | Freeing after a kill needs a new kind of row, which older releases would not know. Not built |
+| **From the bottom up, with the keys in a scaffold directory** | 1 | Chosen. It costs 0.5 kB a file and four saves a step, and changes no format |
+
+A step takes up to 512 names or 4 MiB, depth first, so a kill loses a few seconds. It takes only what is plain: no move, database, large or open file, or symlink. Those go as before.
+No trash gives way for it, since it can fail as a whole, and near the quota it is not tried.
+
+With 600 files in 150 directories, 0.7.0 and this in turns, with a new seed for each pair:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| The first `sync --once` | 116, 52, 29 s; 64 to 67 kB sent for each file | 41, 20, 15 s; 34 to 37 kB |
+| The second | 11, 5.1, 2.8 s; 14 kB moved | 9.6, 3.9, 3.0 s; 6.6 kB |
+| Another device's download | 43, 21, 12 s | 21, 13, 9.1 s |
+
+The tree step by itself, in one run each: a folder 40.8 to 14.4 s and 65 to 32 kB; `cp -r` 38.1 to 15.5 s and 59 to 34 kB. With 300 files to a directory a file costs 27 kB.
+
+**The target of 100 files a second is missed.** The best run made 42, and the line carries at most 70 to 90 at these sizes. What is left is a file's own ten headers and notices.
+Batches would spare only packets, since each file's header is signed apart: bare files with no directory cost 24 kB, which allows 102. Neither those nor files inside their directory were built.
+
+What servers shed as overloaded is now sent again after 1 to 16 s, and a single pass repeats such a step up to five times. That is tested with injected refusals only.
+
+## Downloads
+
+A download is bound by the processor. Each fetch reads every directory above its file again, so that nothing is taken from a file that has left the share, and that stays.
+With 128 fetches at once, not 24, more of them share those reads. A new tree's directories are made in one step, and the check of a path's local directories is no longer quadratic in its depth.
+Together, for 1,200 files, these cut the reads of directories from 3,285 to 1,403 and the processor time from 21 to 13 s. They were not measured apart. The best run made 66 files a second, against a target of 200.
+
+## The second pass
+
+The manual promises that `--once` checks every file, so it cannot go by the change log. But a request can say which header the device has, and a new process never did, though its cache had it.
+That one line cut what is received for a file from 12 kB to 3 or 4. The time has not changed.
+
+## `find`
+
+`ls -r` read one directory after another. Side by side, the 20,000 files take 23 s. `find` takes 17 s the first time, and 0.7 s from its index (one run).
+The index has names only: sizes would take a read of each file, 240 MB. A colleague tells only the logs on their own path, so each shared directory in the tree needs its own log, or is read whole.
+The first search gives its directory a log, so later saves by a path through it also write a hint.
+
+## The mount
+
+A first `stat` looked the name up and then asked the file. It now asks the file that the cached directory names at the same time, and the answer is as fresh. That should spare one of the three round trips that `ls -l` took for each file, and has not been timed.
+
+`--stat-age` is off by default, since programs read as much of a file as its `stat` says. The kernel's lookup does not say whether an open follows, so a missing name is never taken from memory, and "File exists" can be that old.
+Tracking which of the mount's own changes outdate which answer looked fragile, so any change forgets all.
+
+| 300 files to a directory, one run | Without, before that change | `--stat-age 5` |
+|---|---|---|
+| `git status`, 550 files | 32 s | 5.5 s |
+| `ls -l`, 300 files | 40 s | 1.6 s |
+
+## `trash list`
+
+It is unchanged, and took 40 s for these 5,000 directories. It must ask each one for its trash: [no mark above can be trusted](large-folders.md#usage-and-trash-list), and an index could miss a removal that today's answer has.
+
+**Tests.** `tests/members/test_planting.py`, `test_finding.py` and `test_known_headers.py`, `tests/sync/test_new_trees.py` and `tests/mount/test_stat_age.py`.
