@@ -17,7 +17,8 @@ async def struck(world, count, *, councillors=False):
     await asyncio.sleep(5)
     holders = world.holders(files[0])
     others = [server for server in world.servers if server not in holders]
-    others.sort(key=lambda server: (server.key in world.views(files[0])[0].everyone) != councillors)
+    if councillors:
+        others.sort(key=lambda server: server.key not in world.views(files[0])[0].everyone)
     victims = [*holders[:4], *others][:count]
     files = [file for file in files if len(set(world.holders(file)) - set(victims)) >= 4]  # The rest are unavailable.
     for server in victims:

@@ -28,8 +28,8 @@ TURNS_S = (12.0, 20.0)
 """From the outage's beginning, for the first group and the last."""
 _LATE_TURN_S = 8.0
 """On a late server each turn comes so much later, since restarts are then slow too."""
-LONGEST_S = 25.0
-"""Unless the server is late. Saves are to resume within 30 s."""
+LONGEST_S = 21.0
+"""Unless the server is late. Saves are to resume within 30 s, and distant servers need 7 s to replace holders."""
 RETURN_S = 4.0
 """Servers are coming back if one has done so within this time."""
 BACKLOG_S = 15.0

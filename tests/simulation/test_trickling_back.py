@@ -1,0 +1,54 @@
+"""After a wide outage, servers that return one at a time must not hold up the groups whose holders stay away."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.world import simulated
+
+FAR_S = 0.1
+"""Two such servers are 400 ms apart."""
+
+
+async def saved_files(world, latency_s):
+    world.one_ring = False
+    for server in await world.add_servers(30, wait=False):
+        server.latency_s = latency_s
+    await world.until(lambda: all(server.server and server.server.membership.ready for server in world.servers))
+    device = world.device()
+    files = [await device.create(b"first") for _ in range(8)]
+    await asyncio.sleep(20)
+    return files
+
+
+async def save_s(world, files):
+    """The longest save when four of the first file's holders die, and nine others that come back."""
+
+    async def save():
+        await asyncio.gather(*(file.write(0, b"later") for file in files))
+        return world.clock() - began_s
+
+    holders = world.holders(files[0])
+    returning = [server for server in world.servers if server not in holders][:9]
+    for server in *holders[:4], *returning:
+        server.kill(power=True)
+    began_s, saving = world.clock(), asyncio.ensure_future(save())
+    await asyncio.sleep(7)
+    for server in returning:
+        server.start()
+        await asyncio.wait([saving], timeout=3)
+    return await saving
+
+
+@simulated(servers=0, group_bits=5, converges=False)
+async def test_a_save_resumes_within_30_s_among_distant_servers(world):
+    assert await save_s(world, await saved_files(world, FAR_S)) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late server waits up to a minute for more to return")
+@simulated(servers=0, group_bits=3, converges=False)
+async def test_so_it_does_if_the_outage_also_slows_the_rest(world):
+    files = await saved_files(world, 0.001)
+    for server in world.servers:
+        server.latency_s = FAR_S
+    assert await save_s(world, files) < 30
