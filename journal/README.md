@@ -150,7 +150,7 @@ The sections below list every entry.
 - [Waiting out a wide outage](waiting-out-a-wide-outage.md)
 - [Stand-ins that adopt nothing, and holders that return at once](unpaid-debts.md)
 - [Taking no slowness for failure](slowness-is-not-failure.md)
-- [Renewing groups on busy servers](renewing-on-busy-servers.md)
+- [A revocation on busy servers](renewing-on-busy-servers.md)
 
 ## Repair
 

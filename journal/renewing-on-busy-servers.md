@@ -1,8 +1,28 @@
-# Renewing groups on busy servers
+# A revocation on busy servers
 
 On 1,000 full servers, 15% vanished, 9% returned and 6% were revoked. After the revocation 29,000 saves failed, half of them because fewer than seven holders could answer. Witnesses fell from 87% of slots to 77%, and stayed there.
 
-A revocation makes each holder of the affected groups join its own slot again, and it has no vote meanwhile. We found three ways in which that took more votes than it had to. **None is proved to be the cause of that run**, which has not been repeated.
+## Slow holders were replaced along with the revoked one
+
+Holders that are lost together are noticed a few ticks apart. So once one slot counted as vacant, so did every slot whose holder had missed the last poll. But a revoked key counted as such a loss, and so did one that was minutes old.
+On busy servers, four or five running holders of a group were then outbid at once. A bid ends the holder's vote, and the rivals took 20 s or more to join.
+
+Now only a loss of the last 30 s takes others with it. A holder whose last answer came late is replaced only if heartbeats or a roll call find it gone. So if a slow holder then dies, its slot may stay empty a few seconds longer.
+
+`python -m bench.simulated_revocation` plays the storm on 30 servers, a quarter of them too slow for their load. It fits what we saw at the real size, but does not prove that the cause was the same.
+
+| Seed 1; seed 0 | At first | With the changes to renewal below | With this one too |
+|---|---|---|---|
+| Fewest votes in a group | 4; 4 | 3; 7 | 7; 8 |
+| Seconds without seven votes, summed over groups | 461; 77 | 303; 0 | 0; 0 |
+| Saves over 2 s, of 603; 639 | 585; 509 | 566; 140 | 565; 145 |
+| Saves that fail | 3; 0 | 4; 0 | 2; 2 |
+
+The votes stay, but in seed 1 saves are no quicker: the slowest servers are up to 50 s behind, and a vote that late does not help.
+
+## Renewal took more votes than it had to
+
+A revocation makes each holder of the affected groups join its own slot again, and it has no vote meanwhile.
 
 | What happened | Now |
 |---|---|
@@ -19,8 +39,6 @@ All three change only when something is tried. The rules for a vote are the same
 | A checkpoint of 1,500 files that a reply waits for, when each turn of the loop takes 30 ms | 13.5 s | 2.0 s |
 
 So a revoked key keeps its power over a slow group for longer. A holder that is about to lose its slot for not renewing waits for nobody.
-
-`python -m bench.simulated_revocation` plays the storm on 30 servers. It does not reproduce the failures: before these changes, with 15 ms for each request, no save failed, though a group fell to six votes and 42 of 639 saves took over 2 s.
 
 ## Not done
 

@@ -67,6 +67,8 @@ the cut took over 2 s.
 
 Limiting a device's open polls to two gained nothing in an earlier trial.
 
+Since then the simulator has stopped showing slow saves after the return: with `--cost-ms 8`, in three seeds, none fails, and none that begins 10 s after it takes over 1.7 s.
+
 ## What is left
 
 A slot that goes to a stand-in and back takes about 350 polls, and 34 signature checks on each of 21 councillors. A short council
