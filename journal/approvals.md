@@ -48,3 +48,15 @@ rules' own bookkeeping. It finds none, and finds some with a limit of four, with
 runs the commands on real processes.
 
 What remains is in the [manual](../docs/threat-model.md#a-thief-of-the-keepers-key).
+
+## Each attack, as of 0.8.0
+
+With trustees, this holds until they replace the key.
+
+| Attack | Why it fails | What remains |
+|---|---|---|
+| Replace the holders, at once or in small steps | Without the trustees only three servers can be admitted, retired or rekeyed, and none of that can be undone and repeated | Those three use up the three faulty holders that a file outlasts. The thief can also steer files to volunteers who are in league with them |
+| Pass for a server, whose invitation follows from the key | The server's own key is in force, and all groups have renewed since | A server that `tenfold status` says lacks it, and the few minutes of that renewal. And whoever has recorded a session that was sealed to an invitation's key can replay its caller |
+| Split the groups, switch a feature off, name other founders, revive an ended key, or let four servers sign for a group | Machines refuse that roster, even with an approval that the trustees gave for another | |
+| Lower quotas, or change the sizes of disks, so that earlier versions give way | Servers keep the former room for 31 days, which is longer than a version lasts. A huge disk does not inflate their estimate of a member's history | The thief can invite members and really fill the disks. Then only held versions stay |
+| Revoke members, lower quotas, or list wrong addresses | It does not fail | The grid is unusable until the succession |

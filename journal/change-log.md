@@ -34,3 +34,7 @@ The owner has to make the lower log itself, when it sees that the cap was asked 
 - The *change log* is a file to which each device adds what it has changed (`client/directory/hints/change_log.py`). A session tells the logs of all directories through which it has
   reached the file, after the save has returned (`hinting.py`). A command waits up to 2 s for that before it exits. A folder listens to its own directory's log and to those below, and gives each shared directory one (`changes.py`).
 - The *sweep* asks one holder of one file every 0.87 s. The first device to find a change that way adds it to the log.
+
+A log reaches back over at least 65,000 changes, in which repeated saves of one file count about once. A device that has missed more checks every file.
+
+An idle folder keeps at most 20 sessions and sends at most two requests a second, whatever its size. Each of up to seven shared directories in it adds ten sessions and about one request a second.

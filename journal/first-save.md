@@ -80,3 +80,18 @@ Before each attempt it asks whether the edit is still wanted, so the next save s
 A claim's number is the device's clock in microseconds, moved up to the highest signed number that it has seen, plus a lead of one
 round trip, which doubles from its third loss on. A new file needs no claim. A wrong clock costs a round trip, and cannot carry a number past the middle of its
 [era](../docs/design.md#when-too-much-is-lost).
+
+### Round trips
+
+| The device has | Round trips |
+|---|---|
+| A standing claim, and the chunk in its cache | Two: the write and the notice |
+| A standing claim, but not the chunk | Three, since a fetch comes first |
+| No standing claim, or no chunk while another device has been saving lately | Three, since a claim comes first and brings the chunk |
+| A standing claim that turns out to be overtaken | Three, since the failed write serves as a new claim |
+| A claim that is overtaken between the write and the notice | Five. To make this rare, holders keep a rival's claim waiting up to 300 ms for the notice |
+
+### Turns
+
+Between devices, each holder keeps rival claims in a queue, with the lowest number first. It grants the next one when the current writer has written, withdrawn or disconnected, or has brought no new version in the time that it asked for, which is at most a minute.
+The queue only delays claims, so safety does not depend on it.

@@ -134,3 +134,14 @@ A server that lacks a write's base answers at once if the base is saved. Otherwi
 One that has yet to catch up on the file does so even for a write that replaces the whole content, unless repair finds that the base is rotten, is on too few servers or does not fit.
 
 A writer may also ask that its version be refused rather than displace another of the same number.
+
+## Four rules, as of 0.8.0
+
+`python -m model.chunks` shows that each is needed.
+
+| Rule | What would happen without it |
+|---|---|
+| A share may lack only chunks that it has in common with a saved version. If the base is not saved, the server first fetches what the base changed | A failed edit on three servers would become part of a save, with only three shares |
+| What a write leaves out is checked against the base's signed root | Any reader could have a version listed without its change |
+| An older share is freed only when the newer one has every chunk that it had | A holder that missed one edit would give up all the chunks that it had acknowledged |
+| A chunk is fetched under whichever version a server has it | Three records under different versions could stay out of reach |

@@ -157,3 +157,10 @@ A council can do without it if three more than a poll answer and are staying. Ot
 | `takeovers.py`, run by itself | Three lying councillors, of which one may be the stand-in, cannot hide a takeover from a read's poll |
 | `rosters.py`, run by itself | No patch, replay or withheld list undoes or holds up a revocation, or brings an old quota back, and servers that come back old catch up |
 | `recalls.py` | The product's planner brings an era back exactly when seven councillors know it, and that rule gives liars no slot unless four others do |
+
+### Sources and late devices
+
+K must be sure that each save is known to one of its *sources*, the holders from which it adopts. So it needs four holders that are witnesses or whose disks are known to be current, or seven that still have their disks.
+Four are also enough if all the others say that they have lost their disks, or have been revoked.
+
+If the last holders are far or silent, a device's poll goes out together with its request, and costs no further round trip. A device with an old roster or view learns the new one from whichever server it asks.

@@ -103,3 +103,16 @@ current disks can vouch for each other, so the servers that are back need not wa
 | 10 to 13 servers | Seven, with four of the file's holders |
 | 14 to 17 | All but six, with four of the file's holders |
 | More | A majority of the file's council, which has at most 21, with four of its holders. A bare majority first replaces the absent holders |
+
+Those waits cannot safely be shorter.
+
+- If ten of 21 councillors are back, the other eleven may be running behind a broken link. They may have replaced the holders and saved again, and the ten would see exactly the same.
+- If only three holders are back, they may be the three that missed the last save.
+- If six servers of ten counted without publishing a bid, one machine that had been rolled back with its keys, beside three that missed a save, would be enough to return the old version.
+
+A revoked server that still runs stops being a witness once four other holders have refused it. Until then, a device that has not heard of the revocation would believe it.
+A server that goes back in time unnoticed still catches up at its next start, if four other holders can vouch.
+
+A founder that is set up a second time learns from the council that it has run before. Only if a majority is set up again together,
+out of reach of all the rest, do they take the group for new.
+A device whose clock hides a pause may send a write under a claim from replaced holders. That write is not confirmed.

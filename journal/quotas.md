@@ -49,3 +49,25 @@ An overwrite takes space until the old version is pruned, so the plain rule "ref
 full member from editing the directory from which they are removing a file. Edits that do not grow a file pass
 instead. Alone, that would let a writer pile up versions and never announce one as saved, so the exemption ends when a
 file's versions take three times its size.
+
+## The bounds, as of 0.8.0
+
+On ten servers, a member can store exactly the quota if they send each file to all ten, and all see the saves in one order.
+
+On more than ten servers, the servers ask each other for counts, and each may let one more second of saves through. Beyond 33 they ask a sample, and then all if that suggests three quarters of the quota (`python bench/quotas.py`).
+Holders can therefore disagree. If a save fails because a few refuse it while another is silent, the device counts for itself, and makes room or names the quota.
+Full counts have a budget, so a member who keeps being refused may wait four minutes before a small deletion counts.
+
+Whoever publishes a roster can withhold its list of quotas, as they could the roster. Servers then keep their earlier quotas, and `doctor` says so until the cooperative's file is published again.
+
+On each server, a member may pass the quota by the 1 MiB that is meant for directories. These are not charged:
+
+| What | Bound |
+|---|---|
+| Unconfirmed versions | Twice each file, or four times one of up to 1 MiB |
+| Unfinished uploads | Twice the quota |
+| Pinned versions | 16 GiB of files |
+| Claims on unknown files that no version follows | One every 10 s |
+| The last header of every deleted file | After a million deletions, a member can make and delete only five files a second |
+
+New data never takes the last fifth of a disk, and stops when existing files' heads fill a quarter of the server's memory.

@@ -108,3 +108,11 @@ fingerprint of the whole content, and only the very same content gets the key ag
 that. If the source then changes before it is sealed, the command fails and sends none of it.
 
 The repeat begins with a claim, as any other writer would. While the first process is only paused, it takes a new key.
+
+### What the second run sends
+
+1. The new process reads and encrypts the whole source again. Its salts are derived from the content, so the same part gives the same records.
+2. It sends its first part. Each server finds the upload that this device left, and replies with the list of its parts.
+3. For each of those the device sends only the proof. It sends the records too if the source has changed there.
+
+So the second run sends 101 parts. Nothing rests on the two commands being the same, since every part is proved against the new root. If someone has saved the file meanwhile, the salts differ and everything is sent again.

@@ -105,3 +105,48 @@ section. A directory's writer can make its change log huge, and devices read all
 
 The transport as it first landed, which had a reading of its own; placing and matching of chunks in detail; the store's parity and
 trees in C; succession; the mount's, WebDAV's and fsspec's changes.
+
+# Smaller leaks and powers, as of 0.8.0
+
+[The threat model](../docs/threat-model.md) has the main ones.
+
+## What else a server or the network sees
+
+Each header has the writer's clock, its write session, and random tags of recent versions. It shows the length of its author's name in steps of 16 bytes.
+A server cannot see whether a file without history is a directory, though its size and use may suggest it, and passing a full quota shows it.
+
+A server sees that a file has a table of extents, and how many entries its root has.
+From each version's size and changed chunks it learns about where bytes were inserted or removed, how many, and that the others were
+kept. The table is sealed, but by watching saves and reads a server can work out the order of the chunks, and so that a block was
+moved. Chunks all have one length, so their edges give no fingerprint of the text. Their checksums are keyed by the read key and masked
+afresh in each salt, so they show neither equal chunks nor whether a file has some known content.
+
+Removed text is overwritten or becomes a hole in the same version. Unless it is kept as history, honest holders free the old version within seconds once seven are up, even if the notice is lost.
+Only after a save that never returned can that wait for the next save: if a rival has claimed since, and so many slots have changed hands that fewer than seven can show their acknowledgement.
+
+A holder that passes on offers of appends sees who sent each, and its length. It can delay them, and choose their order within one version. It cannot read, alter, repeat or confirm one.
+A holder of the write cap can give a false receipt, as it could overwrite the append.
+
+A directory's header shows that someone has synced it or removed something from it, and whether a shared one is in a trash. A synced folder asks about its files in turn, and a device writes the change log just after a save, which is how servers can tell what is in one folder.
+
+The packets of one session can be linked even after its device has changed its address. The size of a shortened write shows whether it follows another to the same file, and about how near it. One at a file's end shows how full its last chunk is, to 96 bytes.
+
+## What else each party can do
+
+| Who | Can |
+|---|---|
+| An introducer | Name a false caller. That address is sent at most twice what the introducer sent. Two lying introducers can make their closed server seem away until it next tries them |
+| Whoever has recorded a session | Say that the server has lost it, or replay a packet from another address. A replayed claim can hold up other writers for one turn |
+| A stranger | Send false openings, each of which costs a server about 50 µs, and more if it must check a signature. A cookie proves an IP address, not a port. All strangers and guests together have 512 streams and 18 MiB, and the oldest of their sessions makes way |
+| A member | Have a holder pass on nine shares of each part that it admits. Take half of a server's connections and requests, of which a sixteenth is kept for those who have few. When streams or memory run out, whoever has the most makes way |
+| A holder | List files that do not exist. A server that joins keeps their headers if fewer than seven deny them |
+| With a verify cap | List the file's earlier versions, and fetch them encrypted |
+
+A refusal is not final, since a liar may keep the write and a replay may find room later. A device that cannot save above that write, as when it has been revoked, reports an unknown outcome. A new file whose cap nobody got is simply refused, and a replay of that costs only quota.
+
+A move that fails shows its destination nothing, unless the verdict had reached a server, or to those who can also read the source.
+
+## Small files on a device
+
+`.tenfold-sync` has short hashes of some lines of each left-out file. By changing `.tenfoldignore` or renaming a directory, a colleague gets nothing under a name that a line named when this device last had it.
+The device's own folder has the names of what is left out, and hashes of what was lately sent to the trash, with no protection. A `*.ticket` has mode 600, and says which hidden row is an unfinished upload's, with a keyed hash of its content. It holds no key and no name.

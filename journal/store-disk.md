@@ -270,3 +270,7 @@ from 2 to 128 MiB, and smaller on a disk of under 128 MiB.
 - A pack of earlier versions is emptied once a third of it is dead. Before history gives way to a full disk an eighth is enough, and when repair needs the room a 32nd.
 - A superseded version stays readable for 5 s, and to a member whose own pin names it for as long as that lasts.
 - Format 2 had no graves, no spares and no mirror of leaves, and its log's frames had the records and then both mirrors. It kept a map in two or three mirrors, and such a map is written again when it is next read.
+
+## What parity is worth, as of 0.8.0
+
+With up to 10% of all sectors lost, a server loses at most a twentieth more chunks than those whose own records were hit. `store/__init__.py` has the cost of each operation, and `store/recovery.py` each kind of damage.

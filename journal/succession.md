@@ -106,3 +106,18 @@ The former keeper can sign as any member whom it invited. So `tenfold history` n
 | Invited or rekeyed by the new keeper | That keeper's signature of their name, and their new key |
 
 Versions from before the succession have unknown authors, and so may a device's first save after it. Where the succession was made with release 0.7.0, inherited members need `rekey` to be named again.
+
+## Each attack, as of 0.8.0
+
+A former keeper is whoever has a key that a succession has replaced, and so the key of every invitation that was made with it.
+
+| Attack | Why it fails | What remains |
+|---|---|---|
+| Sign rosters, with any serial | Its serials end below its successor's | A machine that has heard from no honest server since the succession still believes it, until it does |
+| Name other trustees, or drop them | A machine keeps those that it knows, and a code names them | A machine or a code from before the trustees were named believes the first that it is shown, for good. It has to be set up again |
+| Forge or replay a succession | It needs three of the latest trustees, and a higher term | Three replaced trustees can lead away a machine that has not heard of their replacement |
+| Pass for a server | Sessions, addresses and certificates go by the server's own key | Until a group has renewed, a member or a server can bring it forged certificates |
+| Pass for a member, or invent one | Only own keys count that four servers had before the theft, by their own clocks | Those from before the time that was given. `coop list` shows them, and `take-over` names members with two keys |
+| Charge files to others | A server takes a former keeper's deed only from its owner, or in repair | With the help of one of the file's holders it can |
+| Undo the succession's roster in advance | Revocations, addresses, quotas and admissions since the theft are undone | Files and groups that it destroyed meanwhile stay lost, groups that it split stay split, servers that it told to leave go on leaving, and those that it put on a council may still sign there |
+| Name another member as a version's author | It needs that file's write cap, and a member's connection | With both it can save a version, whose author shows as `unknown`. So do the versions from before the succession |

@@ -112,3 +112,7 @@ These bounds come on top of [those that a caller meets](../docs/format.md#limits
 | An operation that makes no progress | 10 s (`timeout_s` of `connect`) | Unavailable, or unknown |
 | Addresses being tried for `Reach` | 64 on a server | `busy` |
 | Sessions that an introducer passes on | 8,192, and as many whose callers have not shown their cookie | The one that was silent longest is dropped |
+
+## What is never refused, as of 0.8.0
+
+A write that its save needs is never refused for overload, but the reply tells the device to slow down. An operation that is turned away raises `OverloadedError`, and was not applied.
