@@ -33,5 +33,6 @@ given up in its turn. They lay in the paused server's simulated socket, which ha
 |---|---|
 | No progress | 10 s, or the `timeout_s` of `connect` |
 | Four to six holders answer, and other servers could replace the rest; or holders are catching up; or servers are overloaded during or just after such an outage | Three times that, and once more when seven holders are back |
+| On a grid of over 21 servers, the group cannot save and may be [waiting out a wide outage](waiting-out-a-wide-outage.md) | Five times that |
 | An upload was under way | Also ten times as long as the upload had taken, up to 15 minutes. What had arrived is not sent again |
 | Seven holders answer, but other devices keep the file busy | 30 timeouts |

@@ -51,17 +51,10 @@ These were read in the code, and not run.
 
 ## Rarer cases, as of 0.8.0
 
-[The manual](../docs/limits.md) has the cases that tests show. These need more than three faults, or fewer than seven answers.
+[The manual](../docs/limits.md#beyond-three-liars-or-seven-answers) lists the ways to an older version. If five of a save's seven lie or are gone, and no honest holder of its notice is left, nobody can tell: every honest disk is exactly as after an interrupted write.
+While a group has lost seven disks, a liar can also get a certificate for a further era and use it later, after which the holders' disks still vouch for their files.
 
-- A read can be old if it follows a liar's dropping of an old council.
-- If five of a save's seven lie or are gone, one of them lies, and no honest holder of its notice is left, the grid goes back to the version before. Every honest disk is then exactly as after an interrupted write.
-- If all seven that took a since erased save lie or are away, and four of them were stand-ins that have yet to pass it back, its midnight gives the version before.
-- If four or more holders are replaced and four others lose their key folders along with their disks, a device that reaches only those ten and councillors
-  that missed the change can read an old version.
-- While a group has lost seven disks, a liar that claims to have its own can bring back what the other three have. It can
-  also get a certificate for a further era and use it later, after which the holders' disks still vouch for their files.
-
-A file can also be blocked until its next save. Three holders can do that by withholding a fence that an unfinished save needs, and one by showing an edit of unknown outcome while fewer than seven can deny it.
+A file can be blocked until its next save. Three holders can do that by withholding a fence that an unfinished save needs, and one by showing an edit of unknown outcome while fewer than seven can deny it.
 Four holders that answer heartbeats and ignore requests block their whole group's saves. Each of these ends when the absent holders are back, or the faulty ones are revoked.
 
 No other rule on signers would both stop eight councillors and outlast a storm on more than 14 servers (`python -m model.councillors`). The slot of a holder that is away is renewed when that holder returns or is replaced.
