@@ -82,3 +82,12 @@ def test_its_own_changes_show_at_once(start):
     sizes_left = [os.lstat(mount / name).st_size for name in NAMES[5:]]
     os.unlink(mount / "d/6")
     assert sizes_left == [3] * 7 and not os.path.lexists(mount / "d/6")
+
+
+@pytest.mark.xfail(strict=True, raises=NotADirectoryError, reason="the kernel goes no further than a file's node")
+def test_an_open_goes_through_a_directory_that_has_replaced_a_file(start, root):
+    mount = start(600)
+    (root / "d/1").remove()
+    (root / "d/1").mkdir()
+    (root / "d/1/new").create(b"new")
+    assert (mount / "d/1/new").read_bytes() == b"new"
