@@ -44,6 +44,9 @@ The simulator had been given 64 MiB. With 128 it showed the first of these at on
 With the first two cures, and 64 places in a fetch that collects for 20 ms, one run on a quiet machine served 431 edits a second against 275, at 1,468 µs a pair against 2,987. Python's collector took a fifth of that time, mostly for the backlog's own objects.
 A server reads a fetch's places one after another, and on a busy machine 64 took most of a second. So a fetch now has up to 32.
 
+With every cure, three runs beside 0.7.0 served 357, 456 and 420 edits a second, against 166, 228 and 200. A pair took 1,884, 1,681 and 1,793 µs, against 5,107, 4,337 and 4,927. Edits' p99 was 6.0, 3.6 and 4.6 s.
+**The target is still missed,** now for processor time: 600 pairs need under 1,667 µs each. The one run with 64 places was cheaper, but on another host, and the two sizes were not compared side by side.
+
 ## An upload that sent 3.8 times its size
 
 A large save sends one stripe in place of ten shares once its line has proved to be full. A process that seldom runs never fills its line, so it sent shares throughout, which also cost it the most processor time.

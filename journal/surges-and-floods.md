@@ -59,6 +59,26 @@ An order creates no capacity, so saves pay for it. Twenty real servers on two co
 We had guessed that longer queues at the servers would make larger batches, and so gain. Both ways of allowing them lost. `SCHED_BATCH` helps only servers that share a core with each other, so it was not kept.
 In a profile of that field, handlers took a third of a server's time, and wake-ups and the transport most of the rest. On one busy core, checking signatures took 9%, sending 7%, and no other function of ours over 2%.
 
+## Beside 0.7.0
+
+Three rounds on a 32-core machine, with both releases side by side, changing cores each round. The first round's host was short of time. [Performance](../docs/performance.md#overload) has the commands.
+
+| | Now | 0.7.0 |
+|---|---|---|
+| Three times the capacity: served | **69, 82, 76%** | 90, 80, 83% |
+| Drained after, s | 4.4, 3.5, 3.7 | 7.0, 7.3, 14.6 |
+| Calls refused | 70, 66, 70% | 57, 59, 49% |
+| Ten times: served | **65**, 103, **69%** | 91, 106, 75% |
+| Drained after, s | 3.2, 2.9, **5.4** | 11.3, 11.0, 10.5 |
+| Two cores, where nothing failed: saves' median, ms | 749, 801, 728 | 1,025, 886, 559 |
+| Saves' p99, s | **4.7, 6.7, 2.7** | 4.8, 6.8, 2.3 |
+| Reads' median, ms | 317, 307, 255 | 394, 292, 181 |
+
+The drain is met in five runs of six. Less is served than with 0.7.0, and the cause has not been traced. More calls are refused, since a long queue let edits of one file join, and was served after the flood.
+The benchmark measures capacity with four devices to a file, and the flood with twelve, which need more claims. So it overstates the capacity for both releases.
+Two cores are simply past their capacity in the doubled peak, and only less work for each request will help. Hard disks, 120 devices in one directory and one core's writes were not timed again.
+Ten one-core servers at 400 writes a second had a median of 165 ms and a p99 of 334 in one run, with no failure.
+
 ## Background work
 
 On 1,000 servers in a storm, `Budget.review` took 6% of all processor time, since each new turn looked at every waiting one. Reviews are now spaced by 50 µs for each that waits. A thousand turns took 800,000 looks, and now take under 200,000.
