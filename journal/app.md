@@ -52,3 +52,7 @@ The manual leaves these out, since a user need not know them.
 - An old page does not act on something else that has taken the name. If a directory has changed since the preview of *Go back in time*, a new preview is shown.
 - The app takes up a new key with no restart. If the invitation has been used on another computer, even at the same moment, every page leads to a warning.
 - Trash and Sharing show their last list while they read the tree. Something stays under Sharing until *Stop sharing* has wholly ended.
+
+## Details that the manual leaves out
+
+The browser gets the app's address from the private file `app.html`, since other users could read a command line.

@@ -77,3 +77,7 @@ With 100,000 entries a directory has 22 MB. A lookup then reads three pages, and
 An index follows from one secret only, so no mask covers two secrets. An entry's `digest` is masked by its version's header so that, once that version is gone, nobody can test a guess at its content.
 The first writer that sees an unmasked one drops it. If `private_serial` is less than `serial`, a restore puts no other file's content under the entry's key.
 Aliases are looked up on the grid at each use, so no device acts on an outdated one. The member's secret is made on joining, and is unknown to the cooperative.
+
+## Details that the manual leaves out
+
+A `GridPath` costs one round trip for each name the first time, and one in all after that.

@@ -127,3 +127,12 @@ Beside the database, `left-out` has the last lists of all directories, and the p
 It is on disk before any step is taken, and the device's own folder has a copy, without those hashes, in case of a restore.
 `status.json` is replaced when it changes. `health.json` is written over in
 place every 10 s, so it needs no free space, and `--status` believes a running process only while that goes on.
+
+## Details that the manual leaves out
+
+A change normally arrives in about a second. With over seven shared directories in your folder, those that changed least recently are asked in turn, one every 10 s.
+
+A change that was made by a file's bare cap, with no path, has to be searched for. That takes up to 20 s in a folder of 20 files, 90 s for 100, and 7 minutes for 500.
+In a larger folder, the 150 that changed last are still checked every 7 minutes, and the rest at about 2,000 an hour. `--once` checks every file, at about 5 kB each.
+
+The local folder is watched, and also scanned every 5 minutes, or every 30 s on macOS and network disks. On FAT, exFAT and Windows, times can hide a write, so each start reads every file.

@@ -122,3 +122,9 @@ The manual leaves these out, since a user need not know them.
 - A restore from a colleague's trash ends the warning about their deleted directory. A shared directory is also in doubt if it has taken another's name on the grid.
 - A line that someone else removes from a list still holds on this device, until something that it names is released. A copy of a left-out file is kept out if its first 16 KiB are unchanged.
 - The built-in list also has `.#*`, `#*#`, `.~*`, Tenfold's unfinished downloads, and rsync's of a left-out file.
+
+## Details that the manual leaves out
+
+Restoring a backup into the folder looks at first like deleting and changing files. So once a fifth of the folder has gone, deletions wait for up to five minutes, and a file that gets an older time waits up to one.
+Before such a file is saved, the version that it replaces is copied to the trash, which takes a whole upload and room for it.
+Restore `.tenfold-sync` along with the rest, and the folder undoes what it took for your work. Otherwise, or if the restore paused for over an hour, fetch your newer files from the trash.

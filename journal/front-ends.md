@@ -135,3 +135,7 @@ WebDAV:
 - What a `MOVE` has sent to the trash is put back if the rename fails. While a `COPY` runs, what replaces another kind of entry is named `being copied …`. A file with other hard links is replaced, and those keep their content.
 - `DELETE` gets 409 for 5 s if the client has just found the same file under the other Unicode form of its path, which rclone would take for a copy. In a linked directory it also removes an old file whose name one of this process's has taken.
 - A lock's holder has read the file again after a whole `GET` with the lock's token, or from the same address, user name and `User-Agent`. One that is broken off does not count, unless the connection's buffers had taken all of it. The locks rest on WsgiDAV 4.5.
+
+## Details that the manual leaves out
+
+A 230 MB file reaches the WebDAV server in a second, and then takes five minutes to save over a 20 Mbit/s line. rclone gives up after five minutes and tries to delete what it takes for a partial file. That `DELETE` gets 409.

@@ -38,3 +38,7 @@ From 2027.1 on, `cat(recursive=True)` expects the file system to leave directori
 Each new release of fsspec turns off writing through the two caches until it has been tested.
 
 **Tests.** `test_fsspec_archives.py` replaces those of written archives, expected failures included. `test_fsspec_caching.py` has the refusals of transactions and of untested releases.
+
+## Details that the manual leaves out
+
+`ZipFileSystem` may not write archives because fsspec finishes one during garbage collection, where nobody would hear of a failure.

@@ -37,3 +37,16 @@ the main thread has ended, when exit handlers still save.
 
 Known from the documentation and not from a failure: a pipe claims that it can seek, a file that is open cannot be replaced,
 and Python makes up a mode that lets everybody write.
+
+## Details that the manual leaves out
+
+Linux hears at once that a stopped server's UDP port is closed. Windows, like macOS, notices only that it does not answer.
+
+`make wheels` and `make test-wheels` work as follows. Both run on Linux on x86-64, and need `micromamba`, with which they fetch Python and OpenSSL for each platform from
+conda-forge. Zig compiles the C modules. Each wheel carries its own copy of OpenSSL's libcrypto, for SHA-256,
+ChaCha20-Poly1305 and AES-256-GCM.
+
+The tests also need Wine and QEMU, which they install as root on Debian. Wine 8 lacks a library of Windows 10 that
+`cryptography` needs, so the tests build a stand-in for its one function.
+
+`pyproject.toml` has a configuration for `cibuildwheel` on macOS. Nobody has run it.

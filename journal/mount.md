@@ -139,3 +139,9 @@ The manual leaves these out, since a user need not know them.
 - An older descriptor for reading and writing that has never locked gets `ESTALE` if it reads or seeks to the end, unless it appends. One that has kept its version cannot read while its process holds an `fcntl` lock.
 - No conflict is kept if the programs that have not locked since the other device's save were certainly idle. Processes that share a descriptor count as one program when one of them locks it. With no room for the copy, the save fails with `EDQUOT`.
 - With a read cap, a shared `fcntl` lock waits for another device's lock, unless the file is an SQLite or DuckDB database. SQLite may lock an empty file.
+
+## Details that the manual leaves out
+
+If git refuses to pull a commit that changes only a name's form, move that file away and pull again.
+
+Renaming over a file waits for a save of it that is under way, and the directory waits too.

@@ -99,3 +99,19 @@ git, vim and rsync worked as before. DuckDB did not, and had not: see `bugs/duck
 The rules depend on the kernel's caches, which a model would only have guessed at. Seeded random histories run on a real mount instead, in `test_two_devices.py` and `test_shared_pages.py`.
 
 Three tests that mocked the passing of pages became one in which six threads write and read one page. The tests of a repeated open now take the kernel's steps through `Opening`.
+
+## Details that the manual leaves out
+
+When another device has saved a file, a descriptor on the mount that was opened before the others moved to that version follows these rules.
+
+A descriptor from before then may have read the older version, so it must not mix the two:
+
+| If such a descriptor | Outcome |
+|---|---|
+| Writes or truncates | It gets `ESTALE`, until it has taken a lock. It can still append |
+| Reads on without a lock, as `cp` of a database does | It keeps its version, or gets `ESTALE`. With `sendfile` or a mapping, that may come only from `close` |
+| Has kept its older version, and asks for a lock | It gets `ESTALE`, and must open the file again |
+| Writes through a mapping without a lock | The save fails with `ESTALE` |
+| Does that while another program here holds a lock | Linux does not say whose mapping it was. So the write is saved, and the version that it overwrites is kept as a conflict |
+
+`tenfold conflicts PATH` lists those. Each is a whole copy, and counts against the quota until you clear it. Programs that stay busy between their turns can cause needless ones, unless they close the file.

@@ -280,3 +280,7 @@ Shares are counted on a sample of 4,000 files. A server is replaced sooner the f
 | 8 or 9 | 57% | 25 s after the return, or 16 minutes after the loss where a holder stayed away |
 
 Given the same victims and links of 100 Mbit/s, `bench/real_size.py` predicts 5.1% and 14.7%, and 20 s and 130 s.
+
+## Details that the manual leaves out
+
+A local grid's servers run under `SCHED_BATCH`, so that a server that wakes does not push a device off its processor. A local grid that is founded with more than 100 servers has one ring in place of four, because one machine pays for all their connections.

@@ -21,3 +21,7 @@ there is no second file that a crash could leave out of step with the roster.
 The member's secret gives the cap of their aliases, and the thief has it. Changing the secret would not help while the files keep
 their caps, and changing those means copying every file and telling everyone who shares them. The guide gives that as the
 last resort. A cap works only over an admitted connection, so the new key stops a thief who has no accomplice.
+
+## Details that the manual leaves out
+
+A second run of `rekey --unshare` on one device skips what has fresh caps by then, and names any tree of which it cannot be sure.

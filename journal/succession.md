@@ -121,3 +121,7 @@ A former keeper is whoever has a key that a succession has replaced, and so the 
 | Charge files to others | A server takes a former keeper's deed only from its owner, or in repair | With the help of one of the file's holders it can |
 | Undo the succession's roster in advance | Revocations, addresses, quotas and admissions since the theft are undone | Files and groups that it destroyed meanwhile stay lost, groups that it split stay split, servers that it told to leave go on leaving, and those that it put on a council may still sign there |
 | Name another member as a version's author | It needs that file's write cap, and a member's connection | With both it can save a version, whose author shows as `unknown`. So do the versions from before the succession |
+
+## Details that the manual leaves out
+
+After a succession, rosters' numbers jump to the next multiple of 1,048,576.

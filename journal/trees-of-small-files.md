@@ -67,3 +67,7 @@ Tracking which of the mount's own changes outdate which answer looked fragile, s
 It is unchanged, and took 40 s for these 5,000 directories. It must ask each one for its trash: [no mark above can be trusted](large-folders.md#usage-and-trash-list), and an index could miss a removal that today's answer has.
 
 **Tests.** `tests/members/test_planting.py`, `test_finding.py` and `test_known_headers.py`, `tests/sync/test_new_trees.py` and `tests/mount/test_stat_age.py`.
+
+## Details that the manual leaves out
+
+With `tenfold cp`, the small files of a new tree appear in parts of up to 512.

@@ -30,3 +30,7 @@ So both count: nine in ten, and seven in every group. The check is made before s
 
 On 14 servers with 44 files, two servers were killed. For the 7 s until their fellows gave up on them, `status` said "41 with 10 shares", and `check -r` found 27 with nine and 17 with
 eight. The dead had been counting three files. `status` now asks a second time, naming those that were silent.
+
+## Details that the manual leaves out
+
+`tenfold status` also counts files that have no name, such as the parts of a large directory. Repair is shown as put off when a server may come back.
