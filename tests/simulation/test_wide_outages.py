@@ -20,7 +20,6 @@ async def struck(world, count, *, councillors=False):
     if councillors:
         others.sort(key=lambda server: server.key not in world.views(files[0])[0].everyone)
     victims = [*holders[:4], *others][:count]
-    files = [file for file in files if len(set(world.holders(file)) - set(victims)) >= 4]  # The rest are unavailable.
     for server in victims:
         server.kill(power=True)
     return files, victims
