@@ -46,3 +46,8 @@ The section begins with the name of the kept ancestor, because 0.7.0 copies unkn
 It first got tag 160, which the signed day took at the same time. An `IntEnum` makes the second an alias without complaint, so the enumeration is now `@unique`.
 
 `unshare` used to sign its copy, so the owner became the author of colleagues' files. The copy now names nobody.
+
+## Details that the manual leaves out
+
+An author of `ann, and via ann: bo, cy` means that Ann saved the version, and that it also has changes by Bo and Cy which no earlier listed version has. You have only Ann's word for their part.
+The author is `unknown` if no member's signature proves one, as after `--forget`, `unshare` or a change of keeper.

@@ -128,3 +128,7 @@ The manual leaves these out, since a user need not know them.
 Restoring a backup into the folder looks at first like deleting and changing files. So once a fifth of the folder has gone, deletions wait for up to five minutes, and a file that gets an older time waits up to one.
 Before such a file is saved, the version that it replaces is copied to the trash, which takes a whole upload and room for it.
 Restore `.tenfold-sync` along with the rest, and the folder undoes what it took for your work. Otherwise, or if the restore paused for over an hour, fetch your newer files from the trash.
+
+If `.tenfold-sync/synced.db` is damaged, the folder says so, and waits until the member restores or deletes that file.
+
+If `tenfold revive` has brought back an older tree, the folder sends what that lacks, and keeps a newer file as a conflict copy.

@@ -40,3 +40,7 @@ option, so they are joined by dots.
 Files from before 0.3.0 have none. In those, the pass proves the seed and the cooperative's key, the roster proves the cooperative's seed, and a
 member's key is checked against their name when their code is printed. Nothing proves a member's secret or device key, or a quota in the
 list of members. A device's file gets its checksum once it has been used on the grid, and the list at the next invitation.
+
+## Details that the manual leaves out
+
+The keeper's commands refuse a table's row that could be either of two members, and a table whose mail addresses or surnames are under another heading.

@@ -35,3 +35,9 @@ this follows git's manual, and reads the stars as one.
 
 A scan of 100,000 files after a restart took 3.7 s before and 1.9 s after, and a further scan 1.4 s and 1.6 s (`python -m bench.scanning`, one run
 each on a busy machine). Looking at one changed file went from under 1 ms to 26 ms, since each scan now checks what has gone. The plan that follows takes 250 ms.
+
+## Details that the manual leaves out
+
+The folder also keeps out a new file that looks like a copy of a left-out one, such as `.env.old`. If a left-out file has vanished or been replaced while `sync` was stopped, it keeps out every new file. Releasing a directory lets in all of those in it.
+
+A file that you move out of a left-out directory is synced. One that you move into it stays on the grid, and so does a deleted one that may have gone there. If you did delete it, `--release` sends the deletion.

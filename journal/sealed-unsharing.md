@@ -98,3 +98,7 @@ A killed command's seal can be lifted by a repeat at once, and by others after 1
 
 `unshare` cannot take back the caps of a file outside the tree, and any writer of the tree can move a file out and put a link in its place.
 So it refuses a tree that has links which lead out with a write cap, and names them. Remove them, replace them by copies with `--links copy`, or let their caps go on working with `--links keep`.
+
+## Details that the manual leaves out
+
+A colleague can finish an interrupted `unshare` too, but cannot mend the aliases of the member who began it.

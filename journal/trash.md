@@ -163,3 +163,9 @@ When a save is refused for quota, the device reads the listed trashes, and those
 the oldest entries that are charged to the file's owner, each whole, and saves again. If they would not be enough, it deletes none.
 It passes over what is another member's, or in use. While an entry is out of reach, no newer one goes. A file with [history](../docs/history.md#space) that had its name a day ago gives way only if its versions can stay. Servers hold a deleted file from before today, so at the owner's ceiling only today's give way.
 Restoring and filing may pass the quota by 1 MB.
+
+## Details that the manual leaves out
+
+If a save to a file that still has its name is refused as being in the trash, `trash restore` mends that, and the error says so.
+
+`trash restore` brings a database back with its log, unless the database has been saved since. If a newer directory has taken the name of the one that is restored, the old one's names are moved into it. That is never done if the newer one is shared or a link, so the member must then rename it first.
