@@ -12,11 +12,13 @@ from tenfold.errors import ConflictError, DeletedError, RefusedError, TenfoldErr
 from tenfold.format.authors import appenders_of
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
+from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.mailbox_messages import Collect, Collected, Confirm, Post, Posted, Writer
 from tenfold.protocol.wire.messages import Announce, Propose, Refused, Write
+from tenfold.server.serving.mailboxes import Mailboxes
 from tests.operations.test_quotas import set_quota
 from tests.simulation import crowds
 from tests.simulation.crowds import Postmaster, combine_at_any_rival
@@ -379,3 +381,21 @@ async def test_a_name_that_is_not_utf_8_is_counted_in_a_crowd_too(world):
     files = await unrecorded_crowd(world, (await created(world, b"")).cap, 10)
     await asyncio.gather(*(count(number, file) for number, file in enumerate(files)))
     assert len(set((await files[0].read()).split())) == 40
+
+
+@simulated(converges=False)
+async def test_a_mailbox_that_expires_just_before_its_collection_ends_only_once(world):
+    """As on a server that has been paused. The second time it would take its successor along, or log an error."""
+
+    async def collect_late():
+        box = await mailboxes._box(peer, Writer(signer.key, signer.sign("mailbox", peer.admission.key)))
+        await asyncio.sleep(2)
+        return await box.collect(peer, base, 0.0)
+
+    file, server = await world.device().create(b""), world.servers[0]
+    await asyncio.sleep(1)
+    signer, base, mailboxes = file.cap.signer, next(iter(world.headers.values())), Mailboxes(server.server.store)
+    peer = mock.Mock(admission=mock.Mock(role=Role.MEMBER, key=bytes(32)))
+    assert await server.run(collect_late()) == []
+    await asyncio.sleep(5)
+    assert not (world.scheduler.errors or mailboxes._boxes)

@@ -161,8 +161,9 @@ class _Mailbox:
     def _expire(self) -> None:
         if self._waiting:
             self._appoint()
-        else:
-            self._on_idle()
+        else:  # Only once. A collection that was about to begin sets the timer again.
+            on_idle, self._on_idle = self._on_idle, lambda: None
+            on_idle()
 
 
 class Mailboxes:
