@@ -263,3 +263,4 @@ The sections below list every entry.
 - [The figures of 0.2.0](second-release-figures.md)
 - [The figures of 0.3.0 to 0.5.0](figures-before-0-6.md)
 - [The figures of 0.6.0, and of 0.8.0 before its speed work](figures-of-0-6.md)
+- [Figures that were not timed again with 0.8.0](figures-not-timed-with-0-8.md)
