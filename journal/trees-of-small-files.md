@@ -50,11 +50,19 @@ That one line cut what is received for a file from 12 kB to 3 or 4. The time has
 The index has names only: sizes would take a read of each file, 240 MB. A colleague tells only the logs on their own path, so each shared directory in the tree needs its own log, or is read whole.
 The first search gives its directory a log, so later saves by a path through it also write a hint.
 
+## A kill between naming and recording
+
+If `sync` was killed just after new files had got their names, and a colleague edited one before it started again, the sent version became a needless conflict copy. Only equal content showed that an addition had arrived. A single file had the same gap, so this was older than the trees.
+The device now notes a hash of each new file's path, identity and content before the file gets its name. A file with that identity began with that content, so what it holds now is an edit of it.
+The identity could have gone into the record's attempt, but older releases would take that row for damage. The note is not synced to disk, so after a power cut the copy may still appear.
+`tests/sync/test_cut_off_additions.py` has the cases.
+
 ## The mount
 
 A first `stat` looked the name up and then asked the file. It now asks the file that the cached directory names at the same time, and the answer is as fresh. That should spare one of the three round trips that `ls -l` took for each file, and has not been timed.
 
 `--stat-age` is off by default, since programs read as much of a file as its `stat` says. The kernel's lookup does not say whether an open follows, so a missing name is never taken from memory, and "File exists" can be that old.
+Nor does it say whether the path goes on, and the kernel answers "Not a directory" for a remembered file by itself. Preventing that takes a round trip for each name, which is all that the option spares.
 Tracking which of the mount's own changes outdate which answer looked fragile, so any change forgets all.
 
 | 300 files to a directory, one run | Without, before that change | `--stat-age 5` |

@@ -8,7 +8,6 @@ import pytest
 from tenfold.client.api.file import File
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.system import is_open_for_writing
-from tenfold.frontends.sync.memory.record import Record
 from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
@@ -197,21 +196,3 @@ def test_files_stay_while_their_later_saves_are_kept_out_elsewhere(a, on_grid):
     assert on_grid() == files | {"drafts/later": b"later"}
     run("sync", "--release", a / "final"), a.once()
     assert on_grid() == a.files()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only equal content shows that an addition has arrived")
-@pytest.mark.parametrize("files", [1, 5])
-async def test_a_colleagues_edit_of_a_file_whose_addition_was_cut_off_makes_no_conflict(a, root, monkeypatch, files):
-    def put(record, synced):
-        if "t/0" in synced:
-            raise RuntimeError
-        original(record, synced)
-
-    original, tree = Record.put, {f"t/{number}": b"first" for number in range(files)}
-    a.write(tree)
-    with monkeypatch.context() as patch, pytest.raises(RuntimeError):
-        patch.setattr(Record, "put", put)
-        await a.once_in_process()
-    (root / "t/0").open().replace(b"a colleague's")
-    await a.once_in_process()
-    assert a.files() == tree | {"t/0": b"a colleague's"}

@@ -112,6 +112,7 @@ class Planting:
             return
         else:
             await create(content, new.progress, sections={})
+            new.on_saved(entry)
             digest = new.digest
         stat = file.last_seen or await file.stat()
         self._planted[names] = entry if new.mtime_ns is None else entry.timed(new.mtime_ns, stat, digest), stat

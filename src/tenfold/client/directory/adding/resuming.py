@@ -103,6 +103,7 @@ async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, 
                 # The earlier process got as far as a version, but perhaps not on seven servers.
                 await file.replace(content.rewound(), progress=upload.progress)
         await opened.aclose()  # The source may yet call it off.
+        upload.on_saved(entry)
         if upload.mtime_ns is not None:
             entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
         arrival = Arrival(entry, row, file)

@@ -376,7 +376,7 @@ class Steps:
             else:
                 new = Upload(
                     name, opened, system.mode_of(found), mtime_ns, progress=partial(self.meter.note_sent, step)
-                )
+                )._replace(on_saved=partial(self._trees.note_first_content, step))
                 if size > RESUMABLE_BYTES and self._grid.folder:
                     entry = await create_resumably(holder, new, self._grid.folder, replace=False)
                 elif size <= SMALL_BYTES:
@@ -836,7 +836,7 @@ class Steps:
     # ---- Changing only the record ----
 
     async def _confirm(self, step: Step) -> None:
-        """The grid's file has changed. That is this device's doing only if it holds exactly what was sent."""
+        """The grid's file has changed. That is this device's doing only if it holds, or began with, what was sent."""
         if any(attempt.trashed for attempt in self._record.attempts.get(step.path, ())):
             if holder := self._remote.entries.get(parent := parent_of(step.path)):
                 await self._remote.check_shared(parent, holder)
@@ -857,6 +857,11 @@ class Steps:
                     raise ChangedError
             if theirs.content in sent:
                 return await self._agree_on_save(step, entry, sent[theirs.content], remote)
+        if not (step.remote.revival or (was and was.remote.identity == step.remote.identity)):
+            for first in sent.values():
+                if self._folder.origin.first_contents.has(step.path, step.remote.identity, first.content):
+                    edited = replace(step.remote, content=UNKNOWN, executable=first.executable)
+                    return await self._agree_on_save(step, entry, first, edited)
         if was and step.local and has_changed(step.local, was.local):
             # The save may have arrived, and been undone. So even the last agreed content is now a colleague's edit.
             self._record.put({step.path: Synced(replace(was.local, content=UNKNOWN, settled=False), was.remote)})

@@ -98,6 +98,11 @@ class TreeSteps:
         entries = await asyncio.gather(*starmap(checked, step.directories))
         return {path: entry for (path, _), entry in zip(step.directories, entries, strict=True) if entry}
 
+    def note_first_content(self, step: Step, entry: Entry) -> None:
+        """If the addition is never recorded, this shows that the file's later versions were made on this content."""
+        assert step.local
+        self._folder.origin.first_contents.note(step.path, node_of(entry).identity, step.local.content)
+
     def _new(self, step: Step, place: str) -> NewDirectory | Upload:
         @asynccontextmanager
         async def opened() -> AsyncIterator[bytes]:
@@ -106,7 +111,8 @@ class TreeSteps:
         found, progress = os.lstat(place), partial(self._meter.note_sent, step)
         if step.local and step.local.kind is Kind.DIRECTORY:
             return NewDirectory(system.mode_of(found), found.st_mtime_ns)
-        return Upload(os.path.basename(place), opened, system.mode_of(found), found.st_mtime_ns, progress=progress)
+        new = Upload(os.path.basename(place), opened, system.mode_of(found), found.st_mtime_ns, progress=progress)
+        return new._replace(on_saved=partial(self.note_first_content, step))
 
     def _note(self, parts: dict[Names, tuple[str, Local]], planted: Planted) -> dict[str, Synced]:
         """Returns what is to be recorded."""

@@ -116,6 +116,8 @@ class Origin:
         self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
         self.unfinished = Unfinished(self._mark.with_suffix(".unfinished") if self._mark else None)
         self.sent = Sent(self._mark.with_suffix(".sent") if self._mark else None)
+        self.first_contents = Sent(self._mark.with_suffix(".added") if self._mark else None)
+        """Of the files that this device has made on the grid, noted before they get their names."""
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
         self.directory = mark.directory

@@ -49,10 +49,10 @@ class Unfinished:
 
 
 class Sent:
-    """It is read only after a restore. A note that is lost leaves the name to the half, beside a copy of the whole."""
+    """It is read only after a restore or an interruption. A note that is lost costs no more than a conflict copy."""
 
     def __init__(self, file: Path | None) -> None:
-        self._files = [file, file.with_suffix(".sent-before")] if file else []
+        self._files = [file, file.with_name(f"{file.name}-before")] if file else []
 
     def has(self, path: str, identity: str, digest: bytes) -> bool:
         for file in self._files:
