@@ -52,10 +52,36 @@ On six cores the restarts were still starved, now by devices. A thousand waiting
 
 - A read that found a failed save on six holders asked them all again about 13 times in 3 s. With fewer than seven answers it now asks four or five times.
 - A call whose group cannot save asks one missing server a second, and repeats its round when enough are back, or after 8 s (`peers/vigil.py`). It waits for up to 50 s in all, where it was 10 or 30.
-- On a late server, each turn comes 8 s later.
+- On a late server, each turn came 8 s later. That [broke a promise](#the-wait-broke-the-promise-of-30-s), and is gone.
 
 The first two together cut what six blocked calls send to the survivors in 16 s from 890 requests to 482. The second by itself was tried in one pair of runs side by side, with 20,000 shares and four busy cores: 100 saves were slow from 10 s after the return, against 226.
 These three were not measured at the real size.
+
+## The wait broke the promise of 30 s
+
+A late server waited for up to a minute while others kept returning. In `test_trickling_back.py`, four holders stay away and nine other servers return 3 s apart. Saves resumed after 42 s with round trips of 0.4 s, and after 45 s with 0.8 s.
+
+The rule had the wrong sign. Replacing takes 18 to 25 round trips, so a slow grid must wait less. The wait now ends after 28 s less 28 round trips, after 21 s at most, and after 16 s on a server that has been late.
+Holders that answer by then keep their slots. The table gives the longest save in seconds, for one or two seeds. Each row adds to the one above.
+
+| | Round trips of 0.4 s | 0.8 s | 1.2 s | 15 ms a request | 20 ms | 25 ms |
+|---|---|---|---|---|---|---|
+| No wait at all, for comparison | 7 | 20 | 25, 26 | 10 | 15, 19 | 38 |
+| Leave time for 24 round trips | 25 | 22 | 33 | | | 41 |
+| For 28, and work the wait out anew every 2 s | 24, 24 | 22, 21 | 33, 27 | 28, 28 | 28, 32 | |
+| The worst pace counts; 16 s if late | 22, 22 | 22, 21 | 32, 28 | 22, 23 | 26, 29 | |
+
+Round trips alone misjudge busy processors: they fall to 50 ms while the grid waits, and rise again once it replaces.
+At 1.2 s a server that has measured its pace does not wait. Four seeds give 23 to 32 s, and 23 to 31 s with no wait at all. Answering a device's alarm as soon as the wait ends changed nothing there.
+
+`python -m bench.simulated_cut` hardly changes. No slot moves and no save fails, before or after.
+
+| `--cost-ms` | Servers' polls | Over 2 s, of 220 in the 10 s after the return |
+|---|---|---|
+| 3 | 9,908 before, 9,719 after | 24, 26 |
+| 8 | 9,722, 9,821 | 162, 172 |
+
+It was not measured at the real size. On six cores, holders that need over 6 s to restart can now be replaced.
 
 ## Wrong guesses
 
@@ -66,5 +92,5 @@ These three were not measured at the real size.
 
 ## What is left
 
-Six cores still miss the target of no failed save. In the dark, servers spend twice as much on the network as in the calm, and devices fill a core, most likely by dialling the dead.
+On a grid slow enough, replacement alone takes over 30 s. Six cores still miss the target of no failed save. In the dark, servers spend twice as much on the network as in the calm, and devices fill a core, most likely by dialling the dead.
 Ten shares after a 15% loss still take 6.2 to 6.8 days.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import TenfoldError
 from tests.simulation.world import simulated
 
 FAR_S = 0.1
@@ -40,15 +41,26 @@ async def save_s(world, files):
     return await saving
 
 
+async def slowed_save_s(world, latency_s, cost_s):
+    files = await saved_files(world, 0.001)
+    for server in world.servers:
+        server.latency_s = latency_s
+        server.request_cost_s = server.opening_cost_s = cost_s
+    return await save_s(world, files)
+
+
 @simulated(servers=0, group_bits=5, converges=False)
 async def test_a_save_resumes_within_30_s_among_distant_servers(world):
     assert await save_s(world, await saved_files(world, FAR_S)) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late server waits up to a minute for more to return")
+@pytest.mark.parametrize(("latency_s", "cost_s"), [(FAR_S, 0.0), (2 * FAR_S, 0.0), (0.01, 0.015)])
 @simulated(servers=0, group_bits=3, converges=False)
-async def test_so_it_does_if_the_outage_also_slows_the_rest(world):
-    files = await saved_files(world, 0.001)
-    for server in world.servers:
-        server.latency_s = FAR_S
-    assert await save_s(world, files) < 30
+async def test_so_it_does_if_the_outage_also_slows_the_rest(world, latency_s, cost_s):
+    assert await slowed_save_s(world, latency_s, cost_s) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=(AssertionError, TenfoldError), reason="the replacement alone takes longer")
+@simulated(servers=0, group_bits=3, converges=False)
+async def test_so_it_does_if_each_request_takes_its_server_25_ms(world):
+    assert await slowed_save_s(world, 0.01, 0.025) < 30

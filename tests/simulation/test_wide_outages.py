@@ -77,12 +77,22 @@ def test_a_server_that_returns_again_and_again_prolongs_the_wait_only_so_far():
     for now in range(200):
         outage.note_wide(now)
         outage.note_return(b"liar", now)
-        assert bool(outage.wait_s(7, now, is_late=False)) == (now < LONGEST_S)
+        assert bool(outage.wait_s(7, now)) == (now < LONGEST_S)
+
+
+def test_a_slow_spell_shortens_the_wait_for_the_rest_of_that_outage_only():
+    (outage := Outage()).note_wide(0.0)
+    outage.note_pace(1.0, is_late=False)
+    outage.note_pace(0.0, is_late=False)
+    outage.note_return(b"one", 1.0)
+    assert not outage.wait_s(7, 1.0)
+    outage.note_wide(100.0)
+    assert outage.wait_s(7, 100.0) >= TURNS_S[0]
 
 
 def test_returns_alone_make_no_group_wait():
     (outage := Outage()).note_return(b"one", 5.0)
-    assert not outage.wait_s(7, 5.0, is_late=True)
+    assert not outage.wait_s(7, 5.0)
 
 
 def test_only_the_return_of_many_servers_puts_repair_off_and_not_for_long():

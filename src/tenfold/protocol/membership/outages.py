@@ -5,7 +5,8 @@ is more than the rest can do beside their members' work. But so many servers sel
 route has failed, and they will most likely be back before that work is done.
 
 1. Before replacing holders, a server takes a *census* of its neighbours. The outage is *wide* if a quarter are silent.
-2. Each group then waits for its turn, and goes on waiting while servers are coming back.
+2. Each group then waits for its turn, and goes on waiting while servers are coming back. The slower the grid, the
+   shorter the wait, since it must leave time to replace the holders that stay away.
 3. After that, only slots that block saves are filled, as when the server is late (`replacing.py`).
 4. A server that has just restarted may have been part of such an outage. It waits as if that had begun a while ago.
 5. Repair and history are put off meanwhile, and until the saves that have waited are done.
@@ -15,7 +16,7 @@ import math
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
-from tenfold.protocol.membership.silence import PUT_OFF_S, Silence
+from tenfold.protocol.membership.silence import Silence
 from tenfold.protocol.membership.view import View
 
 LEAST_NEIGHBOURS = COUNCIL_SIZE
@@ -26,10 +27,16 @@ FRESH_S = (1.0, 5.0)
 """How long a census serves: the first, and one that closely follows another."""
 TURNS_S = (12.0, 20.0)
 """From the outage's beginning, for the first group and the last."""
-_LATE_TURN_S = 8.0
-"""On a late server each turn comes so much later, since restarts are then slow too."""
 LONGEST_S = 21.0
-"""Unless the server is late. Saves are to resume within 30 s, and distant servers need 7 s to replace holders."""
+"""However many servers are coming back."""
+LONGEST_LATE_S = 16.0
+"""For a server that has been late. The work of replacing will slow it far more than its round trips now show."""
+RESUME_S = 28.0
+"""Saves are promised to resume within 30 s, and an outage is not noticed at once."""
+REPLACING_TRIPS = 28
+"""From the end of the wait until a blocked save has returned, in round trips."""
+RECHECK_S = 2.0
+"""A wait is worked out anew so often, since the grid may have become slower."""
 RETURN_S = 4.0
 """Servers are coming back if one has done so within this time."""
 BACKLOG_S = 15.0
@@ -61,10 +68,11 @@ class Outage:
     def __init__(self) -> None:
         self._began_at = self._wide_at = self._returned_at = self._backlog_until = -math.inf
         self._returns: dict[bytes, float] = {}
+        self._longest_s = LONGEST_S
 
     def note_wide(self, now: float, lasted_s: float = 0.0) -> None:
         if not (self.is_wide(now) or now < self._began_at + LONGEST_S):
-            self._began_at = now - lasted_s
+            self._began_at, self._longest_s = now - lasted_s, LONGEST_S
         self._wide_at = now
 
     def note_restart(self, now: float) -> None:
@@ -82,9 +90,17 @@ class Outage:
     def is_wide(self, now: float) -> bool:
         return now < self._wide_at + _OVER_S
 
-    def wait_s(self, prefix: int, now: float, *, is_late: bool) -> float:
+    def note_pace(self, trip_s: float, *, is_late: bool) -> None:
+        """The worst counts, since a grid that is only waiting looks quicker than it will be."""
+        self._longest_s = min(
+            self._longest_s, RESUME_S - REPLACING_TRIPS * trip_s, LONGEST_LATE_S if is_late else LONGEST_S
+        )
+
+    def is_waiting(self, now: float) -> bool:
+        return now < self._began_at + self._longest_s
+
+    def wait_s(self, prefix: int, now: float) -> float:
         """How much longer the group with this prefix replaces no holder."""
-        turn_at = self._began_at + TURNS_S[0] + (TURNS_S[1] - TURNS_S[0]) * (prefix * _GOLDEN % 1)
-        turn_at += _LATE_TURN_S * is_late
-        last_at = self._began_at + (PUT_OFF_S if is_late else LONGEST_S)
-        return max(0.0, min(max(turn_at, self._returned_at + RETURN_S), last_at) - now)
+        first_s, last_s = (min(turn_s, self._longest_s) for turn_s in TURNS_S)
+        turn_at = self._began_at + first_s + (last_s - first_s) * (prefix * _GOLDEN % 1)
+        return max(0.0, min(max(turn_at, self._returned_at + RETURN_S), self._began_at + self._longest_s) - now)

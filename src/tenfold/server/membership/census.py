@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from statistics import median_low
 
@@ -17,13 +17,15 @@ from tenfold.protocol.wire.message import Message
 from tenfold.server.membership.local import Local
 from tenfold.server.membership.seat import Seat
 
+_PACE_S = 0.25
+
 
 class Census:
     def __init__(self, local: Local, held: Callable[[], list[Seat]]) -> None:
         self.outage = outages.Outage()
         self._local, self._held = local, held
         self._task: asyncio.Task[None] | None = None
-        self._fresh_until = -math.inf
+        self._fresh_until = self._paced_at = -math.inf
         local.budget.follows_outage = lambda: self.outage.has_backlog(local.host.now())
 
     @property
@@ -41,7 +43,15 @@ class Census:
             self.outage.note_return(key, self._local.host.now())
 
     def wait_s(self, prefix: int) -> float:
-        return self.outage.wait_s(prefix, self._local.host.now(), is_late=self._local.is_late)
+        local, now = self._local, self._local.host.now()
+        if self.outage.is_waiting(now) and now >= self._paced_at + _PACE_S:
+            self._paced_at = now
+            self.outage.note_pace(max(self._usual_s(self._neighbours()), local.grace_s / 2), is_late=local.is_late)
+        return self.outage.wait_s(prefix, now)
+
+    def _usual_s(self, keys: Iterable[bytes]) -> float:
+        """The median round trip to those of them that have ever answered."""
+        return median_low([trip_s for key in keys if (trip_s := self._local.link(key).round_trip_s)] or [0.0])
 
     def begin(self, lasted_s: float = 0.0) -> asyncio.Task[None] | None:
         """Returns the census that is under way. There is none if the last one is recent."""
@@ -60,13 +70,12 @@ class Census:
         local.host.random.shuffle(keys)
         keys = sorted(keys, key=lambda key: key not in fellows)[: outages.MOST_ASKED]  # Those have sessions open.
         needed = len(keys) - outages.wide_from(len(keys)) + 1
-        canvass = Canvass[Message](lambda replies: len(replies) >= needed)
+        canvass, asked_at = Canvass[Message](lambda replies: len(replies) >= needed), local.host.now()
         try:
             for key in canvass.expect(keys):
                 local.send(key, Poll(groups[key], local.book.roster.serial, NO_VIEW), partial(canvass.record, key))
-            usual_s = median_low([0.0, *(local.link(key).round_trip_s for key in keys)])
-            if len(await canvass.result(LEAST_S + 2 * usual_s + local.grace_s)) < needed:
-                self.outage.note_wide(local.host.now(), lasted_s)
+            if len(await canvass.result(LEAST_S + 2 * self._usual_s(keys) + local.grace_s)) < needed:
+                self.outage.note_wide(local.host.now(), lasted_s + local.host.now() - asked_at)
             is_repeat = local.host.now() < self._fresh_until + outages.FRESH_S[1]
             self._fresh_until = local.host.now() + outages.FRESH_S[is_repeat]
         finally:
