@@ -96,6 +96,14 @@ def test_names_and_content_stay_text_and_pictures_are_shown(member, top, visitor
     assert visitor.page.evaluate("[name, document.documentElement.scrollWidth]") == ["", PHONE["width"]]
 
 
+def test_a_file_deep_in_folders_can_be_reached_on_a_phone(member, top, visitor):
+    (deepest := top / "/".join("d" * 25)).mkdir(parents=True)
+    (deepest / "bottom").put(b"found")
+    visitor.open(member.links.create(top, follow=True).address)
+    assert visitor.names() == [*"d" * 25, "bottom"] and visitor.download("bottom") == b"found"
+    assert visitor.page.get_by_text("bottom").bounding_box()["width"] > PHONE["width"] / 4
+
+
 def test_each_refusal_says_why(member, top, visitor):
     (top / "f.bin").put(data := noise(100_000))
     brief = member.links.create(top / "f.bin", days=1 / 86_400)
