@@ -85,6 +85,27 @@ def test_taking_caps_back_from_a_thief_ends_given_codes_and_names_accepted_ones(
     assert ann("get", "olgas:ledger").text == "olga"
 
 
+def test_a_link_to_an_accepted_share_does_not_leave_private_files_open_to_a_thief(make_grid):
+    olga, bob = Member(grid := make_grid(), "olga"), Member(grid, "bob")
+    olga.name = "olga"
+    bob("mkdir", "home:team")
+    share(bob, "home:team", olga, "--write")
+    olga("ln", "team:", "home:team")
+    olga("put", "-", "home:diary", stdin=b"private")
+    stolen = olga("cap", "read", "home:diary").text
+    new_key = coop(grid, "rekey", "olga").text
+    publish(grid)
+    said = olga("rekey", new_key, "--unshare", code=4).stderr.decode()
+    bob("get", stolen, code=3)
+    assert "home:team is another member's" in said
+
+    bob("share", "forget", "olga")
+    share(bob, "home:team", olga, "--write")
+    olga("put", "-", "home:team/ledger", stdin=b"olga")
+    olga("rekey", new_key, "--unshare")
+    assert (bob("get", "home:team/ledger").text, olga("get", "home:diary").text) == ("olga", "private")
+
+
 def test_webdav_follows(member, port):
     olga, ann = member("olga"), member("ann")
     olga("mkdir", "home:team")

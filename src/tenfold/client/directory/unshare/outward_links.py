@@ -52,6 +52,12 @@ async def refuse_any(session: Session, top: WriteCap, walk: Walk) -> None:
         raise OutwardLinksError(links)
 
 
+async def all_lead_to_shares(session: Session, top: WriteCap) -> bool:
+    """Whether there are any, and each is marked as a link to a named share, and none is in the trash."""
+    links = await _find(session, top, await Walk(session).through([Place.of(top)]))
+    return bool(links) and all(link.entry.grant and not link.removed_us for link in links)
+
+
 async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], choice: Choice | None) -> None:
     """Once the tree has its `fresh` keys, so that no old cap can add another link, or see the key of a copy."""
     found = await _find(session, top, await Walk(session).through([Place.of(top)]))
