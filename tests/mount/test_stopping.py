@@ -32,7 +32,7 @@ def test_a_release_that_is_under_way_when_the_kernel_ends_the_mount_is_finished(
         detached.set()
 
     async def run():
-        await serve.serve(grid.twin, await root.twin.cap(), tmp_path, stop, lambda: None)
+        await serve.serve(grid.twin, root.twin, tmp_path, stop, lambda: None)
 
     for name, stand_in in (("Channel", channel), ("each", each), ("resource", MagicMock())):
         monkeypatch.setattr(serve, name, stand_in)
