@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the lesser rows of docs/performance.md, and prints a line for each.
+"""Runs the rows of journal/figures-not-timed-with-0-8.md, and prints a line for each.
 
 Those on loopback run one after another. Those of a group in the field run at once, each on its part of the cores.
 

@@ -9,7 +9,9 @@ import pytest
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
 from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.client.directory.trash.fingerprints import UNKNOWN
 from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 
@@ -22,7 +24,7 @@ class Tree:
     @classmethod
     async def make(cls, seed):
         self = cls()
-        self.world, self.trashes = World(seed), set()
+        self.world, self.trashes, self.unjudged = World(seed), set(), 0
         grid = MemoryGrid(self.world)
         self.top = await grid.new_directory()
         root, self.files = grid.path(self.top), []
@@ -73,7 +75,11 @@ class Tree:
         assert [one.path for one in await root.trash()] == [name] * is_replaced
         assert await grid.file(cap).read() == content
         if is_replaced:
-            await root.empty_trash()
+            # Only a cut that hit the very reading of the replaced file leaves an entry that cannot be judged.
+            items = (await Walk(grid).despite_moves(self.top)).items
+            is_unjudged = any(item.label and item.entry.trash.fingerprint == UNKNOWN for item in items)
+            self.unjudged += is_unjudged
+            await root.empty_trash(force=is_unjudged)
             assert cap.index not in self.world.stored
             self.trashes = {trash_cap((await (root / name).parent.entry()).cap).index}
         await grid.chores.close()
@@ -150,6 +156,7 @@ async def test_a_command_that_is_cut_off_at_any_step_tells_the_truth_and_leaks_n
     assert await whole.run(command) == (None, True)
     after = await whole.names()
     assert after != before
+    unjudged = 0
     for steps in itertools.count():
         tree = await Tree.make(steps)
         error, ended = await tree.run(command, steps=steps, outage=outage)
@@ -164,6 +171,7 @@ async def test_a_command_that_is_cut_off_at_any_step_tells_the_truth_and_leaks_n
             assert now == (before if error else after)
         if command in ("symlink a/a.txt", "put a/a.txt"):
             await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a")
+        assert (unjudged := unjudged + tree.unjudged) <= 1
         await tree.assert_all_can_be_freed()
         if ended:
             break
