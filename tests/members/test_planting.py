@@ -65,6 +65,20 @@ async def test_a_killed_planting_leaves_the_whole_tree_or_nothing():
     assert steps > 20 and await home.files() == FILES
 
 
+async def test_a_planting_that_is_killed_again_and_again_leaves_only_one_tree_to_free():
+    for steps in itertools.count():
+        home = await Household.make(seed=steps)
+        for _ in range(4):
+            with suppress(TenfoldError):
+                await plant(home, home.session(steps=steps))
+        assert len(home.world.stored) <= 10  # With the top and one scaffold.
+        if await home.files():
+            break
+        assert await tidied(home) == 1
+        assert await plant(home, home.session()) and await home.files() == FILES
+    assert steps > 10
+
+
 async def test_a_planting_that_sleeps_while_its_row_is_freed_names_nothing():
     outcomes = set()
     for steps in itertools.count():

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from tenfold.base.waiting import ignore_failure
-from tenfold.client.directory.adding.planting import NewTree, Planted, Planting
+from tenfold.client.directory.adding.planting import NewTree, Planted, Planting, was_begun
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry
@@ -58,13 +58,13 @@ class Copier:
     ) -> Planted:
         """As `Planting.run`, for files of that `size` in all. With no result, they are to be added one by one.
 
-        That is so near the quota, where each has its own chance, and where disks have been lost.
+        That is so near the quota, where each has its own chance, where disks have been lost, and after an interruption.
         """
         async with self._planting:
             session = directory.session
-            if knows_of_loss(session, directory.cap) or not await self._has_room(
-                session, size + _NAME_BYTES * len(tree)
-            ):
+            if knows_of_loss(session, directory.cap) or await was_begun(directory, name):
+                return {}
+            if not await self._has_room(session, size + _NAME_BYTES * len(tree)):
                 return {}
             with suppress(RefusedError, BadInputError):
                 for pause_s in _PAUSES_S:

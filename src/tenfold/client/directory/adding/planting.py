@@ -17,7 +17,7 @@ from functools import partial
 from tenfold.client.directory.adding import arriving
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
-from tenfold.client.directory.entry import Entry, Kind, check_time
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State, check_time
 from tenfold.client.directory.errors import PathError, preparing
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.stored.btree import packed
@@ -116,6 +116,22 @@ class Planting:
             digest = new.digest
         stat = file.last_seen or await file.stat()
         self._planted[names] = entry if new.mtime_ns is None else entry.timed(new.mtime_ns, stat, digest), stat
+
+
+async def was_begun(holder: Directory, name: str) -> bool:
+    """Whether the row of an earlier scaffold is still there, beside the name.
+
+    An interrupted planting keeps nothing, and freeing it costs more than planting did. A command that planted again
+    after each interruption would leave more to free than it could ever work off.
+    """
+    key = fold(name) + HIDDEN
+    _, hidden = await holder.table.stored_each([key])
+    return any(
+        fold(row.name).startswith(key)
+        and row.kind is Kind.DIRECTORY
+        and (row.state is State.EXPECTED or row.never_named)
+        for row in hidden
+    )
 
 
 async def _content_of(upload: Upload) -> bytes | None:
