@@ -33,6 +33,19 @@ Batches would spare only packets, since each file's header is signed apart: bare
 
 What servers shed as overloaded is now sent again after 1 to 16 s, and a single pass repeats such a step up to five times. That is tested with injected refusals only.
 
+## A planting that is killed again and again
+
+The test that kills `cp -r` a little later each time, until one try ends, timed out. A killed planting keeps nothing, and all keys in its scaffold must be deleted, even those whose files were never made.
+Each try planted the tree again, and so added to a debt that the next had to work off before it could exit. Now a name that still has a scaffold's row beside it is copied in the ordinary way. That costs one more read of the directory for each step.
+
+| 60 files, side by side, one run each | The try that ended had |
+|---|---|
+| Before trees went in one step (`318b2008`) | 12.8 s |
+| Planting again each time | None had ended at 15.7 s |
+| **Not beside an abandoned scaffold** | 10.5 s |
+
+The load was about 80, and the host took up to half of the processors' time. One undisturbed copy took 6 to 11 s, and the tries add up to about 15 times the last. So on that machine none of the three fits the test's 300 s.
+
 ## Downloads
 
 A download is bound by the processor. Each fetch reads every directory above its file again, so that nothing is taken from a file that has left the share, and that stays.
