@@ -108,7 +108,7 @@ def _cpu_limit(limit_s: float) -> Iterator[None]:
 
     armed = True
     signal.signal(signal.SIGVTALRM, interrupt)
-    signal.setitimer(signal.ITIMER_VIRTUAL, limit_s)
+    signal.setitimer(signal.ITIMER_VIRTUAL, limit_s, limit_s)  # A finalizer may swallow the first.
     try:
         yield
     finally:

@@ -1,6 +1,7 @@
 """Changes to names span several saves. No interleaving or crash between those may lose a file or leak its space."""
 
 import asyncio
+import copy
 import itertools
 import math
 
@@ -9,6 +10,7 @@ import pytest
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
 from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.client.directory.trash.emptying import SavedInTrashError
 from tenfold.client.directory.trash.fingerprints import UNKNOWN
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.client.directory.trees.walking import Walk
@@ -79,6 +81,13 @@ class Tree:
             items = (await Walk(grid).despite_moves(self.top)).items
             is_unjudged = any(item.label and item.entry.trash.fingerprint == UNKNOWN for item in items)
             self.unjudged += is_unjudged
+            if is_unjudged:
+                other = MemoryGrid(copy.deepcopy(self.world))
+                with pytest.raises(SavedInTrashError):
+                    await other.path(self.top).empty_trash()
+                assert cap in [entry.cap async for _, entry in other.path(self.top).walk()]
+                assert await other.file(cap).read() == content
+                await other.chores.close()
             await root.empty_trash(force=is_unjudged)
             assert cap.index not in self.world.stored
             self.trashes = {trash_cap((await (root / name).parent.entry()).cap).index}
