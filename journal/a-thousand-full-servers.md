@@ -91,3 +91,32 @@ When the load had ended 163 of 43,415 files were still unavailable, and 20 milli
 
 The first run led to several changes: groups wait out a wide outage, renewals no longer cost votes, repair yields longer, and sessions outlast short silences. Each was tried on 30 servers or in the simulator.
 But neither collapse had shown at that size as it did at 1,000. **With those changes, does the same grid get through the cut and the revocation?** It needs the same machines, for the same three scenarios.
+
+## The second run
+
+At `e4a5d3cb`, on machines with other processors, and with a new roster, so other files lost other holders. It held the machines for 52 minutes, or 336 core-hours. The calm took 161 cores against 150, and filling took 670 to 840 s, for a reason that was not found.
+[scale.md](../docs/scale.md) has its figures. The checker again found no wrong answer, this time in the whole record. To let the last reading-back finish, the network's delays were taken off eight minutes after the storm's load had ended.
+
+**The answer is no.** The cut was somewhat better, and the storm much worse. With one run of each, and all changes made together, neither difference can be put down to any one change.
+
+| | First run | Second |
+|---|---|---|
+| The peak: median / p99, ms | 271 / 1,268 | 282 / 1,457 |
+| Twice the peak | 586 / 13,926 | 837 / 10,765 |
+| Reads refused at twice the peak | 2,634 | 500 |
+| The cut: saves that failed | 32,200 | 22,800 |
+| Slots that were joined in it | 3,300 | 840 |
+| Saves confirmed in a second, 50 to 60 s after the return | 2,837 | 4,138 |
+| The calm before the storm: p99, ms | 2,081 | 8,658 |
+| The storm: saves that failed | 3% | 16% |
+| The same for files below the 1,000 busiest, in the last 189 s | 2.8% | 5.9% |
+| Joins that finished in the storm's first two minutes | 38 | 10 |
+| Slots with a witness, in the last 189 s | 75% | 75% |
+| Files that were unavailable at the end | 0.4% | 4.9% |
+
+- **The cut.** Waiting out the outage worked as far as it went: servers' polls in the dark fell from 4,800 to 800 a second on the profiled tenth. But the returned servers still took 30 to 40 s to vote, since waiting devices' polls kept every machine busy. By then the wait had run out.
+  The devices' own processes were up to 2 s behind, so the benchmark was at its limit too. Machines that hold 17 servers also make a restart compete with 11 busy neighbours, which a volunteer's would not.
+- **The storm** began two minutes after the cut's checks, and its calm was not yet calm. The busiest file lost four holders, which was not so in the first run, and confirmed 0.5% of its saves until the end. That alone is 59,000 of the 192,000 failures.
+  But six more of the ten busiest, which had lost only one or two holders, were also failing after the revocation.
+- **A wrong guess, or half of one.** The fall of witnesses after a revocation had been traced, in the simulator, to slow holders being replaced along with a revoked one. That was mended, and the fall stayed the same.
+- **What stands in the way.** Joins that blocked groups need do not finish on servers that are late and have 22,000 files in a group. And history's repair took 4.5 of 21 cores throughout the storm, twice its part in the calm, while saves failed.

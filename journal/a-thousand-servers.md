@@ -17,7 +17,7 @@ So the smallest cluster that can answer has about 290 cores for servers and 130 
 
 ## The first run on several machines
 
-1,000 servers on 36 machines of eight cores, and 2,000 devices in 112 processes on 16 more, at `ce25097c`. [scale.md](../docs/scale.md) has the conditions. The checker found no wrong answer in any part.
+1,000 servers on 36 machines of eight cores, and 2,000 devices in 112 processes on 16 more, at `ce25097c`. The conditions were [the third run's](#the-third-runs-figures). The checker found no wrong answer in any part.
 
 **The storm.** Two of the devices' machines crashed on the first fault below, so their eighth of the record is missing. Of the other 990,000 saves, 12 failed and 6 ended as unknown. No read failed.
 
@@ -85,7 +85,7 @@ The servers took up to 211 cores before the network's share, so it needs the sam
 
 ## The third run
 
-At `ba4d3c87`, with 112 processes for devices; [scale.md](../docs/scale.md) has its figures. It held 416 cores for 21 minutes. The roster was new, so other files lost other holders, and all cures ran together. One run cannot prove any one of them.
+At `ba4d3c87`, with 112 processes for devices; [its figures](#the-third-runs-figures) are below. It held 416 cores for 21 minutes. The roster was new, so other files lost other holders, and all cures ran together. One run cannot prove any one of them.
 
 | | Second run | Third |
 |---|---|---|
@@ -98,3 +98,42 @@ No busy file stalled. What is left has two kinds.
 
 - 238 saves were to files with fewer than seven holders, and 133 errors named a short council. Such a group needs all ten slots filled before it can save, and saves went on failing there for two minutes.
 - 86 saves and about 320 reads failed after the revocation, most as overloaded, while renewal and repair took the servers from 109 cores to 200. Shares also dipped then: a few sampled files had only six for some seconds.
+
+## The third run's figures
+
+1,000 servers ran on 36 virtual machines (8 cores, 32 GiB and one virtual disk each), and 2,000 devices in 112 processes on 16 more, with 50,000 files. From the
+devices, 36% of the servers were 28 ms away, 33% 50, 25% 100 and 6% 250, and lost 0.4 to 2% of what they sent. Between two servers it was the sum of theirs.
+Bandwidth was not capped, and the disks were not hard disks. The network was a user-space tunnel, which used some of those cores, and the hosts withheld 2 to 20% of the servers' time.
+Encryption, validation, history and fsync were on. The scenario was `long-storm --pace 0.7`, at 3,000 saves and 3,000 reads a second. These figures are of one run.
+
+### The storm
+
+150 servers picked at random are paused, so they close nothing and answer nothing. Then 90 of them return: a third each with current, old and empty
+disks. Last, the keeper revokes the other 60.
+
+**The history checker found nothing, and every file was read whole afterwards. But the target that no save fails is missed.** Of 1.23 million saves, 324 failed or ended as unknown, and about as many reads failed.
+238 of those saves came in the first two minutes, to files with fewer than seven holders left. The other 86 came after the revocation, which overloaded some servers.
+
+![Save p99, saves confirmed, and files by number of shares through a storm](scale-0.6.0-storm.png)
+
+| Phase | Saves: median / p99, ms | p99 of the busiest file | Below the 1,000 busiest | Reads: median / p99 | Servers' cores |
+|---|---|---|---|---|---|
+| Calm | 218 / 743 | 820 | 773 | 75 / 260 | 109 |
+| The first 21 s | 418 / 11,886 | 5,491 | 10,980 | 130 / 5,072 | 162 |
+| The next 105 s | 260 / 1,400 | 2,122 | 1,546 | 105 / 490 | 143 |
+| Servers return, 21 s | 364 / 3,695 | 4,244 | 1,040 | 111 / 574 | 199 |
+| The next 21 s | 372 / 2,972 | 4,594 | 924 | 111 / 453 | 203 |
+| The revocation, 21 s | 379 / 4,244 | 4,686 | 2,122 | 113 / 1,961 | 201 |
+| The next 189 s | 271 / 3,031 | 5,712 | 1,268 | 105 / 924 | 167 |
+
+- The target is twice the calm p99, from 20 s into each phase. That is met in the storm (1.9 times), and missed after the return and the revocation (4).
+- Revoked keys had lost their power over all 4,000 sampled files 200 s after the revocation.
+- When the load ended, 99.5% of files had ten shares, and the rest eight or nine.
+
+### Power cuts, and twice the peak
+
+When 36% of the servers lost power for 10 s at the peak, no answer was wrong and no file was lost. In each 20 s from the cut, 61, 49, 51, 85 and 99.7% of saves were confirmed. Most of the others were refused as overloaded.
+The checker took 204 regions byte by byte.
+
+At twice the peak, in an earlier run, no save failed and 11 reads were refused. The p99 rose from 1.3 to 21 s, where the target is 1.5 times. That was the busiest file, before it was made quicker.
+Below the 1,000 busiest files it rose 1.4 times.

@@ -62,7 +62,7 @@ These rows are from before rows were kept on disk, which adds a read for each co
 
 ## Storms
 
-`python -m bench.field ROW` on 8 cores. [scale.md](../docs/scale.md#the-storm) has larger ones.
+`python -m bench.field ROW` on 8 cores. [Another entry](a-thousand-servers.md#the-storm) has larger ones.
 
 | What | Row | Target | Measured |
 |---|---|---|---|
