@@ -3,7 +3,7 @@
 **The problem.** 20,000 files in 4,949 directories took 53 minutes to upload from a synced folder, at 60 kB each, and 1,537 failed as overloaded. Listing them took 218 s. `git status` on a mount took 35 s.
 [Earlier work](small-files.md) had used 25 files to a directory. With four, directories cost more than files: a file is 24 kB, and a directory about 160 kB, in five saves. Each level also took a plan.
 
-`python -m bench.field trees --easy --servers 10` times each way in. Every run here was on 32 cores at a load of 35 to 110, so trust the bytes more than the times. No quiet run has been made.
+`python -m bench.field trees --easy --servers 10` times each way in. But for [the quiet runs](#on-a-quiet-machine), every run here was on 32 cores at a load of 35 to 110, so trust the bytes more than the times.
 Its rows for fsspec and WebDAV have not been run, and it has none for the app.
 
 ## A new tree in one step
@@ -28,7 +28,7 @@ With 600 files in 150 directories, 0.7.0 and this in turns, with a new seed for 
 
 The tree step by itself, in one run each: a folder 40.8 to 14.4 s and 65 to 32 kB; `cp -r` 38.1 to 15.5 s and 59 to 34 kB. With 300 files to a directory a file costs 27 kB.
 
-**The target of 100 files a second is missed.** The best run made 42, and the line carries at most 70 to 90 at these sizes. What is left is a file's own ten headers and notices.
+**The target of 100 files a second is missed.** The best quiet run made 50, and the line carries at most 70 to 90 at these sizes. What is left is a file's own ten headers and notices.
 Batches would spare only packets, since each file's header is signed apart: bare files with no directory cost 24 kB, which allows 102. Neither those nor files inside their directory were built.
 
 What servers shed as overloaded is now sent again after 1 to 16 s, and a single pass repeats such a step up to five times. That is tested with injected refusals only.
@@ -50,7 +50,7 @@ The load was about 80, and the host took up to half of the processors' time. One
 
 A download is bound by the processor. Each fetch reads every directory above its file again, so that nothing is taken from a file that has left the share, and that stays.
 With 128 fetches at once, not 24, more of them share those reads. A new tree's directories are made in one step, and the check of a path's local directories is no longer quadratic in its depth.
-Together, for 1,200 files, these cut the reads of directories from 3,285 to 1,403 and the processor time from 21 to 13 s. They were not measured apart. The best run made 66 files a second, against a target of 200.
+Together, for 1,200 files, these cut the reads of directories from 3,285 to 1,403 and the processor time from 21 to 13 s. They were not measured apart. The best quiet run made 90 files a second, against a target of 200.
 
 ## The second pass
 
@@ -72,7 +72,7 @@ The identity could have gone into the record's attempt, but older releases would
 
 ## The mount
 
-A first `stat` looked the name up and then asked the file. It now asks the file that the cached directory names at the same time, and the answer is as fresh. That should spare one of the three round trips that `ls -l` took for each file, and has not been timed.
+A first `stat` looked the name up and then asked the file. It now asks the file that the cached directory names at the same time, and the answer is as fresh. That spares one of the three round trips that `ls -l` took for each file: 28 s against 40. `git status` gains nothing.
 
 `--stat-age` is off by default, since programs read as much of a file as its `stat` says. The kernel's lookup does not say whether an open follows, so a missing name is never taken from memory, and "File exists" can be that old.
 Nor does it say whether the path goes on, and the kernel answers "Not a directory" for a remembered file by itself. Preventing that takes a round trip for each name, which is all that the option spares.
@@ -88,6 +88,28 @@ Tracking which of the mount's own changes outdate which answer looked fragile, s
 It is unchanged, and took 40 s for these 5,000 directories. It must ask each one for its trash: [no mark above can be trusted](large-folders.md#usage-and-trash-list), and an index could miss a removal that today's answer has.
 
 **Tests.** `tests/members/test_planting.py`, `test_finding.py` and `test_known_headers.py`, `tests/sync/test_new_trees.py` and `tests/mount/test_stat_age.py`.
+
+## On a quiet machine
+
+0.7.0 (`83fd7d9a`) and `15083179` ran in turn on 32 cores, with seeds 9311, 9312 and 9313. Two fields ran side by side, and together used about three cores. Every answer was checked.
+
+    python -m bench.field trees sync-up sync-down cp-up cp-down --shapes deep --files 600 --easy --servers 10 --seed SEED --install VENV
+    python -m bench.field trees mount --shapes flat --files 600 --easy --servers 10 --seed SEED --install VENV
+
+| Seconds, by seed | 0.7.0 | 0.8.0 |
+|---|---|---|
+| The first `sync --once` | 26.1, 27.5, 26.5 | 13.6, 12.0, 12.6 |
+| The second | 2.4, 2.5, 2.6 | 2.5, 2.6, 2.5 |
+| Another device's download | 11.2, 9.9, 10.1 | 8.2, 6.7, 7.6 |
+| `cp -r` up | 17.9, 17.8, 17.5 | 11.7, 11.0, 11.9 |
+| `cp -r` down | 4.4, 4.1, 4.0 | 4.1, 4.5, 4.1 |
+| `git status` | 31.1, 30.8, 31.1 | 32.2, 31.7, 32.0 |
+| The same with `--stat-age 5` | | 5.4, 5.4, 5.6 |
+| `ls -l` | 40.3, 39.7, 39.5 | 28.0, 27.9, 27.8 |
+| The same with `--stat-age 5` | | 1.4, 1.4, 1.5 |
+
+A folder's upload is twice as fast, and its download 1.3 to 1.5 times. The second pass and `cp -r` down have not changed. Without `--stat-age`, `git status` is 3% slower on every seed, for a reason that was not looked for.
+The targets for both rates, `git status` and `ls -l` are all still missed. `find` and `trash list` were not timed again.
 
 ## Details that the manual leaves out
 

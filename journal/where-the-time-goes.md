@@ -135,3 +135,28 @@ Each save counts once, under the first cause in the table that applies to it. Ea
 
 **What stands in the way.** A typical save is its two rounds and almost nothing else, and each takes 1.3 floors. A median of 2.5 floors needs each to be about 7 ms shorter.
 Most of the gain at the median is in the notice, which now [waits for one sync](one-sync-a-round.md). In the tail, rivals' share has halved, and the claim leads. Granting claims without a sync would shorten that round, but the model did not bear it out.
+
+## Three more seeds on a later build
+
+`15083179` and 0.7.0 (`83fd7d9a`) ran the same job in the same way, with `--jobs 1` and new seeds. The benchmark of this job had not changed. No operation failed, no answer was wrong, and at most 0.26% of packets were late at twice the load.
+
+| Seed | Release | Floor, ms | A save, ms | In floors | Over 350 ms | A new device's first save, ms | Its first read, ms | A read, ms | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 9301 | 0.7.0 | 81 / 125 | 230 / 422 | 2.83 / 3.38 | 7.2% | 365 / 439 | 189 / 225 | 107 / 178 | 40 |
+| | 0.8.0 | 79 / 125 | 215 / 401 | 2.70 / 3.20 | 5.0% | 341 / 416 | 108 / 137 | 99 / 167 | 33 |
+| 9302 | 0.7.0 | 72 / 129 | 246 / 492 | 3.41 / 3.82 | 9.7% | 337 / 591 | 149 / 277 | 103 / 212 | 2 |
+| | 0.8.0 | 88 / 129 | 234 / 447 | 2.66 / 3.45 | 8.2% | 321 / 661 | 113 / 144 | 102 / 209 | 6 |
+| 9303 | 0.7.0 | 70 / 129 | 236 / 441 | 3.37 / 3.41 | 8.0% | 380 / 438 | 184 / 255 | 102 / 189 | 28 |
+| | 0.8.0 | 67 / 127 | 207 / 380 | 3.10 / 2.99 | 3.4% | 348 / 412 | 103 / 145 | 100 / 168 | 21 |
+| **Pooled** | 0.7.0 | 75 / 128 | 236 / 453 | 3.16 / 3.55 | 8.3% | 360 / 591 | 164 / 277 | 103 / 192 | |
+| | 0.8.0 | 74 / 128 | 214 / 412 | 2.88 / 3.22 | 5.5% | 342 / 661 | 108 / 145 | 101 / 182 | |
+
+Saves were again faster than 0.7.0's on every seed, but slower than the 196 / 399 ms above. So were 0.7.0's: 0.8.0 takes 0.91 / 0.91 of its time, against 0.90 / 0.93 before.
+That points to the seeds or the host, and not to the code. The two builds of 0.8.0 were not run on one seed, so a small loss is not ruled out.
+
+- Four targets that the earlier runs met when pooled are missed here: a save's p99, the share over 350 ms, a new device's first save and a read's p99.
+- The new devices' p99 is one save of 661 ms among 55. Its cause was not looked for.
+- Seed 9302's median of 2.66 floors owes much to its floor, which was 88 ms against 72 in the run before.
+- The whole machine used 1.01, 1.07 and 1.07 times as much processor time as with 0.7.0.
+
+Of 0.8.0's slowest 1%, by seed, 53, 64 and 47% had to claim, 17, 17 and 14% met a rival, and 8, 6 and 17% queued. With 0.7.0, 39, 19 and 39% met a rival.
