@@ -109,7 +109,7 @@ It is unchanged, and took 40 s for these 5,000 directories. It must ask each one
 | The same with `--stat-age 5` | | 1.4, 1.4, 1.5 |
 
 A folder's upload is twice as fast, and its download 1.3 to 1.5 times. The second pass and `cp -r` down have not changed. Without `--stat-age`, `git status` is 3% slower on every seed, for a reason that was not looked for.
-The targets for both rates, `git status` and `ls -l` are all still missed. `find` and `trash list` were not timed again.
+The targets for both rates, `git status` and `ls -l` are all still missed. `find` and `trash list` were not timed again. Since these runs, a new tree first looks for an interrupted step in its parent directory, and that has not been timed.
 
 ## Details that the manual leaves out
 
