@@ -44,6 +44,7 @@ A wrong guess: to fetch a batch's own chunks ahead when its claim is granted cha
 
 - The runs on 1,000 servers did not record the devices' windows. That they failed for this reason is inferred from the symptoms. The patch has run only in the simulator, where lateness is a fixed delay.
 - The patch misses the 30 s by a second on one seed. Claims still queue behind fetches.
+- With the patch, `simulation/test_thin_downlinks.py` and `net/test_recovery.py` pass. No other test has run with it, and the new test must lose its `xfail`.
 - A line that suddenly gets thinner keeps too large a window for up to a minute. The floor applies to the window for large replies too.
 - The revocation was not reproduced. Cause 1 fits its errors, but lost votes are not ruled out. Whole adoptions were slow there: 15 to 40 a minute on the whole grid.
 - A claim behind a rival is answered after 2 s (`turns.WAIT_S`), and its device waits 3 s. With round trips over 1 s, that gives the same error.
