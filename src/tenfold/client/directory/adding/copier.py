@@ -4,6 +4,9 @@ A new file takes two saves of its directory, one for its key and one for its nam
 file does. So files that are waiting for the same directory go as one batch, and share those. Many have their keys
 recorded ahead, so that the line stays full. Few are sent at once, so that the directories' saves do not queue for long.
 
+All that is under way at an interruption is lost, and freeing it costs more than sending did. So the repeat of a copy
+begins with a few files, and takes on as many more as have ended. It then leaves little more to free than it gets done.
+
 A whole new tree is cheaper still: see `planting.py`. What overloaded servers turn away is tried again after a pause.
 """
 
@@ -29,6 +32,7 @@ SMALL_BYTES = 128 << 10
 BATCH_FILES, FILES_UNDER_WAY, SENT_AT_ONCE = 64, 192, 48
 CALLS_AT_ONCE = 2 * FILES_UNDER_WAY + BATCH_FILES
 """So many keep it busy, if they come directory by directory."""
+_FIRST_OF_A_REPEAT = 4
 _TREES_AT_ONCE = 3
 _PAUSES_S = 1, 2, 4, 8, 16
 _NAME_BYTES = 20_000
@@ -49,6 +53,7 @@ class Copier:
         self._replace = replace
         self._waiting: dict[Cap, _Batch] = {}
         self._under_way, self._sending = 0, asyncio.Semaphore(SENT_AT_ONCE)
+        self._most, self._is_repeat = FILES_UNDER_WAY, False
         self._turn, self._ended = asyncio.Lock(), asyncio.Event()
         self._planting, self._asking = asyncio.Semaphore(_TREES_AT_ONCE), asyncio.Lock()
         self._free_bytes, self._asked_at = 0, -math.inf
@@ -62,7 +67,10 @@ class Copier:
         """
         async with self._planting:
             session = directory.session
-            if knows_of_loss(session, directory.cap) or await was_begun(directory, name):
+            if knows_of_loss(session, directory.cap):
+                return {}
+            if await was_begun(directory, name):
+                self._begin_slowly()
                 return {}
             if not await self._has_room(session, size + _NAME_BYTES * len(tree)):
                 return {}
@@ -72,6 +80,10 @@ class Copier:
                         return await Planting(directory, name, tree).run(check)
                     await asyncio.sleep(pause_s)
             return {}
+
+    def _begin_slowly(self) -> None:
+        if not self._is_repeat:
+            self._most, self._is_repeat = _FIRST_OF_A_REPEAT, True
 
     async def _has_room(self, session: Session, size: int) -> bool:
         async with self._asking:
@@ -87,8 +99,10 @@ class Copier:
 
         The `check` of a batch's first file runs just before anything is sent, and may call all of it off by raising.
         """
+        if not self._is_repeat and directory.session.chores.has_beside(directory.cap, upload.name):
+            self._begin_slowly()
         batch = self._waiting.get(directory.cap)
-        if not batch or len(batch.uploads) == BATCH_FILES or batch.sending.cancelling():
+        if not batch or len(batch.uploads) >= min(BATCH_FILES, self._most) or batch.sending.cancelling():
             batch = self._waiting[directory.cap] = _Batch()
             batch.sending = asyncio.create_task(self._send(directory, batch, check))
             ignore_failure(batch.sending)
@@ -107,7 +121,7 @@ class Copier:
         counted = 0
         try:
             async with self._turn:
-                while self._under_way >= FILES_UNDER_WAY:
+                while self._under_way >= self._most:
                     self._ended.clear()
                     await self._ended.wait()
                 self._under_way += (counted := len(batch.uploads))
@@ -130,6 +144,7 @@ class Copier:
             return outcomes
         finally:
             self._under_way -= counted
+            self._most = min(FILES_UNDER_WAY, self._most + counted)
             self._ended.set()
 
     async def _create_each(self, directory: Directory, uploads: list[Upload]) -> list[Entry | Exception]:

@@ -10,7 +10,8 @@ from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 from tenfold.base.tasks import stop
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.removal.births import Births
 from tenfold.client.directory.renames.asides import Asides
 from tenfold.client.directory.renames.renaming import Succession
@@ -137,6 +138,11 @@ class Chores:
 
     def has(self, directory: Cap, key: str) -> bool:
         return key in self.holds or (directory in self._work and key in self._work[directory].keys)
+
+    def has_beside(self, directory: Cap, name: str) -> bool:
+        """Whether a chore is for a hidden row of that name, such as one that an interrupted upload has left."""
+        prefix = fold(name) + HIDDEN
+        return directory in self._work and any(key.startswith(prefix) for key in self._work[directory].keys)
 
     def note_posted(self, key: str) -> None:
         self.posted[key] = None

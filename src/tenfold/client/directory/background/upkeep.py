@@ -418,9 +418,14 @@ class Upkeep:
         await self._free_if_discarded(await self._change_hidden(row, change))
 
     async def _change_hidden(self, row: Entry, change: Change) -> Entry | None:
-        check = partial(check_uncontested, self.session, self.cap, row)
+        """The rows of a batch share one save, as they did when they were written."""
+
+        async def swap(rows: Rows) -> Entry | None:
+            await check_uncontested(self.session, self.cap, row, rows.draft)
+            return await rows.swap(row.name, change)
+
         with suppress(Contested, NotFoundError):  # Whoever deleted the directory has freed its rows.
-            return (await self.table.edit(lambda rows: rows.swap(row.name, change), check=check))[0]
+            return (await self.table.edit(swap))[0]
         return None
 
     async def _free_if_discarded(self, row: Entry | None) -> None:
