@@ -45,6 +45,7 @@ Each try planted the tree again, and so added to a debt that the next had to wor
 | **Not beside an abandoned scaffold** | 10.5 s |
 
 The load was about 80, and the host took up to half of the processors' time. One undisturbed copy took 6 to 11 s, and the tries add up to about 15 times the last. So on that machine none of the three fits the test's 300 s.
+That was not the whole cause: see [the bug](bugs/killed-copies-left-ever-more-to-free.md).
 
 ## Downloads
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -18,9 +19,10 @@ _DAY_S, _LONGEST_TEST_S = 86_400, 300
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_protocol():
+def pytest_runtest_protocol(item):
     """No test spans midnight UTC. Real servers would hold what it deletes afterwards."""
-    if (left_s := -time.time() % _DAY_S) < _LONGEST_TEST_S:
+    longest_s = _LONGEST_TEST_S * (3 if "restart_timeout" in item.fixturenames else 1)
+    if (left_s := -time.time() % _DAY_S) < longest_s:
         time.sleep(left_s + 1)
     return (yield)
 
@@ -29,6 +31,17 @@ def pytest_configure():
     siblings.TAKERS = 0  # A test's own connections stand for other devices, although they often share a device folder.
     if os.environ.get("CI") and not (os.geteuid() == 0 and os.access("/dev/fuse", os.W_OK)):
         raise pytest.UsageError("CI needs root and /dev/fuse, or it would skip the audit and the mount's tests")
+
+
+@pytest.fixture
+def restart_timeout():
+    """For a test whose long parts need each other's results. A call gives the next part the limit of one test."""
+
+    def restart():
+        if signal.getitimer(signal.ITIMER_REAL)[0]:  # That is pytest-timeout's, unless it is switched off.
+            signal.setitimer(signal.ITIMER_REAL, _LONGEST_TEST_S)
+
+    return restart
 
 
 @pytest.fixture

@@ -64,7 +64,7 @@ def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):
     wait_for(lambda: used(member) < 100_000)
 
 
-def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid, tmp_path):
+def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid, tmp_path, restart_timeout):
     rng, member = random.Random(0), Member(shared_grid, "killed")
     for number in range(60):
         (path := tmp_path / "tree" / f"d{number % 4}" / f"f{number}").parent.mkdir(parents=True, exist_ok=True)
@@ -102,6 +102,7 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
                 break
             delay_s *= rng.uniform(1.02, 1.12)
         member("ls", "-r", "-l", "work:")
+        restart_timeout()  # A command's tries add up to about 15 times its last, so nine do not fit one limit.
 
     member("rm", "-r", "--final", *(f"work:{name}" for name in member("ls", "work:").text.split()))
     printed += [line.split()[0] for line in member("tidy").text.splitlines()]
