@@ -3,8 +3,9 @@
 import pytest
 from playwright.sync_api import expect
 
+from tests.app.member import PATIENCE_S
 from tests.app.test_true_words import a_moment, put
-from tests.live_grid import tenfold
+from tests.live_grid import tenfold, wait_for
 from tests.operations.test_restoring_after_theft import PAPERS, household  # noqa: F401
 
 
@@ -12,7 +13,8 @@ def test_going_back_says_so_if_nothing_can_be_put_back(ann):
     put(ann, {"team/plan": b"old"})
     then = a_moment()
     put(ann, {"team/plan": b"new"}), ann.cli("rm", "-r", "--final", "home:team")
-    ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
+    address = f"{ann.address}rewind?at=home:&when={then}"
+    wait_for(lambda: "have not been sent" not in ann.page.goto(address).text(), PATIENCE_S)  # Her folder catches up.
     ann.sees("Nothing can be put back to that time")
     expect(ann.page.get_by_role("button", name="back")).to_have_count(0)
 
