@@ -59,6 +59,7 @@ Small edits leave before large saves, and a large save's shares for its three sl
 ### Replies
 
 A process asks for no more than its downlink can bring (`downlink.py`). Reads wait on the device, smaller ones first, once the replies that it expects fill a window.
+Claims go first, and the window [puts up with late servers](bugs/joins-starve-on-full-servers.md#the-window).
 That wait counts against no server and no timeout. A reply keeps its room only while new pieces of it come, so three servers cannot hold the window.
 Each stream also has a window of its own, since the far end or a relay may be the thinnest part.
 

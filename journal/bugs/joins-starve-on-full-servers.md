@@ -1,6 +1,6 @@
 # A busy file takes no save for minutes after it loses four holders
 
-Open. The joins were suspected, but the cause that could be reproduced is in the device. [A patch](../patches/late-servers-are-no-full-line.patch) has the fix.
+Fixed in the simulator. The joins were suspected, but the causes that could be reproduced are in the device.
 
 ## The problem
 
@@ -15,12 +15,32 @@ The busiest file, at 150 saves a second, confirmed 0.5% of them. Later, busy fil
 
 ## The causes
 
-1. **The device takes late servers for a full line.** `net/downlink.py` cuts its window whenever 35% of the replies are 0.25 s late, down to 16 KiB. Where the servers are late, no cut helps, so it stays there.
+1. **The device took late servers for a full line.** `net/downlink.py` cut its window whenever 35% of the replies are 0.25 s late, down to 16 KiB. Where the servers are late, no cut helps, so it stayed there.
    A busy writer has up to 256 edits fetching their chunks through that window, a few in each round trip. Its claims wait in the same queue, and their 3 s run out before they leave. The error blames the holders.
    This needs no lost holder: with all ten present, late answers alone stopped a writer for over 15 s.
-2. **`check_changes` fetches one run at a time.** After a failed write, a writer makes sure that an unsaved base on fewer than six servers can be fetched. Scattered edits leave hundreds of runs. One such check took 37 s.
+2. **`check_changes` fetched one run at a time.** After a failed write, a writer makes sure that an unsaved base on fewer than six servers can be fetched. Scattered edits leave hundreds of runs. One such check took 37 s.
 
-## Evidence, and what the patch gains
+3. **A claim had 3 s, whatever held it up.** Behind a rival it is answered after 2 s, which leaves too little for a long round trip or a late server.
+
+The record of the second run agrees. In its last 189 s, the seventh answer to a write took 0.4 s at the median and 2.1 s at p99, but the median read took 18 s. Fetching and claiming were the largest part of two in three slow saves.
+
+## The window
+
+Each row is one rule. A hundred callers fetch 1,500 bytes each from ten servers that take 0.4 s (`tests/net/test_downlink.py`). They could get 227 replies a second.
+
+| Replies a second | After 15 s | After 3 minutes | 300 callers, and the line then falls to 5 Mbit/s | To 1 Mbit/s |
+|---|---|---|---|---|
+| Cut whenever replies are late | 25 | 25 | 24 | 24 |
+| Not below what the line brought in a quarter of its best second of the last minute | 122 | 57 | 119 | 66 |
+| **Put up with the delay that the least window has too** | 227 | 227 | 336 | 65 |
+
+The floor was the first fix, and looked good in a test of ten seconds. But a small window brings little, which lowers the next minute's floor, and a storm lasts for minutes.
+
+The chosen rule is an experiment, like [the uplink's](../crowded-lines.md). A delay that is still there at 16 KiB is not this device's doing. It is taken from the fourth slowest of the last ten servers, so three cannot set it, and it falls as soon as replies are quicker.
+The window then doubles while it adds no delay of its own, and is cut at twice that delay and 0.25 s more. It costs the way down, about 7 s once, which is why the floor ends a short test sooner.
+With prompt servers on lines of 1 and 5 Mbit/s, it fetches 69 and 336 replies a second, against 69 and 343 before. On 1 Mbit/s behind late servers, 1.36 times their bytes come down, against 1.12.
+
+## The busy file
 
 `tests/simulation/test_busy_file_outage.py` has 21 servers and one file of 8 MiB, which gets 150 edits a second for 12 s. After 2 s, four holders lose power and every round trip from the device grows by 0.4 s.
 The table has the edits that fail, of 1,800, and the time from the loss until the last one ends. Every failure has the message above.
@@ -29,24 +49,40 @@ The table has the edits that fail, of 1,800, and the time from the loss until th
 |---|---|---|---|---|
 | f8e2fe61 | 1,525; 31 s | 1,515; 34 s | 0; 420 s | 1,524; 33 s |
 | 6d5500aa | 1,525; 33 s | 1,517; 33 s | 0; 60 s | 1,524; 33 s |
-| With a floor under the window | 0; 15 s | 0; 24 s | 0; 15 s | 0; 52 s |
-| And 32 runs checked at once (the patch) | 0; 15 s | 0; 24 s | 0; 15 s | 0; 31 s |
+| With the floor | 0; 15 s | 0; 24 s | 0; 15 s | 0; 52 s |
+| And 32 runs checked at once | 0; 15 s | 0; 24 s | 0; 15 s | 0; 31 s |
+| The chosen rule in place of the floor | 0; 17 s | 0; 32 s | 0; 27 s | 0; 32 s |
+| And the changes to claims | 0; 16 s | 0; 28 s | 0; 27 s | 0; 32 s |
 
-With no added delay, the unpatched code fails no edit and ends with the load, after 10 s (seeds 0 and 1). With 0.2 s, it takes 11 and 66 s.
-
-The floor is what the line brought in a quarter of its best second of the last minute, and at most the first window. So few bytes cannot be what makes replies late.
-
-The changes since f8e2fe61 did not make this worse. The run on 1,000 servers at that commit looked better, but its busiest file had not lost four holders.
+With no added delay, the old code fails no edit and ends with the load, after 10 s (seeds 0 and 1). The changes since f8e2fe61 did not make this worse. The run on 1,000 servers at that commit looked better, but its busiest file had not lost four holders.
 
 A wrong guess: to fetch a batch's own chunks ahead when its claim is granted changed nothing.
 
-## Untested, and left open
+## Claims
 
-- The runs on 1,000 servers did not record the devices' windows. That they failed for this reason is inferred from the symptoms. The patch has run only in the simulator, where lateness is a fixed delay.
-- The patch misses the 30 s by a second on one seed. Claims still queue behind fetches.
-- With the patch, `simulation/test_thin_downlinks.py` and `net/test_recovery.py` pass. No other test has run with it, and the new test must lose its `xfail`.
-- A line that suddenly gets thinner keeps too large a window for up to a minute. The floor applies to the window for large replies too.
-- The revocation was not reproduced. Cause 1 fits its errors, but lost votes are not ruled out. Whole adoptions were slow there: 15 to 40 a minute on the whole grid.
-- A claim behind a rival is answered after 2 s (`turns.WAIT_S`), and its device waits 3 s. With round trips over 1 s, that gives the same error.
-- A writer has at most four versions of 256 chunks in flight. With round trips of 1 s, 150 edits of 4 KiB a second outran it, and its queue grew for as long as the load lasted.
+Each change has a test that fails without it, in `test_late_claims.py` or `test_downlink.py`.
+
+| Change | Before | Now |
+|---|---|---|
+| A claim passes the fetches that wait | Behind 1,000 fetches, it takes 0.37 s | Under 0.15 s |
+| Its time runs from when it has left | After 8 s in the device's queue, two attempts have failed | None has |
+| It has 2 s and the time in which seven usually answer, up to 6 s | At 1.2 s from the servers, a save behind a rival's long turn fails | It waits, and is saved |
+| It waits up to 6 s for holders that answer other requests | Answers after 5 s are thrown away | They count |
+
+## One or two lost holders
+
+The failures after the revocation can be had with lateness alone. All changes above are counted together here.
+
+| Scenario | Before | Now |
+|---|---|---|
+| Two holders lost, 1.2 s added, two writers with five edits a second each | 258 of 320 fail with "fewer than the 7" | None fails |
+| One lost, 1 s added, 150 edits of 4 KiB a second for 30 s | The last ends after 328 s | After 57 s |
+| One of 13 lost, a random 0.5 s on average added to each server, four calls a second on 25 files | 18 of 160 fail with "fewer than the 7"; median 14 s | None fails; 5.9 s |
+
+## What is left
+
+- The runs on 1,000 servers did not record the devices' windows. That they failed for these reasons is inferred. Lost votes after the revocation are not ruled out.
+- A writer has at most four versions of 256 chunks in flight. With round trips of 1 s, 150 edits of 4 KiB a second still outrun it. They wait, and none fails. More versions in flight would pass `twins.SPAN`, which is part of the format.
+- Holders that take over 3 s for every answer, while others are prompt, still count as away. With eight such holders, reads and saves fail as before.
+- The window judges only replies that come while they still have their room. On a line of 0.25 Mbit/s, 64 reads at once of two chunks each never shrink it, and fail, before and after these changes.
 - History's share of the processor doubled in the storm, which adds to the lateness. That was not examined.

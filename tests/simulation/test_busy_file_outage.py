@@ -47,7 +47,6 @@ async def storm(world):
     return errors, world.clock() - lost_s
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the device takes late servers for a full line")
 @simulated(servers=21, group_bits=0, converges=False)
 async def test_ten_seconds_of_edits_are_saved_within_30_s_of_losing_four_holders(world):
     errors, took_s = await storm(world)

@@ -7,8 +7,7 @@ from tenfold.client.write.line import MAX_IN_FLIGHT
 from tenfold.errors import OutcomeUnknownError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers import timing
-from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Stored, Withdraw, Write
-from tenfold.server.serving.turns import WAIT_S
+from tenfold.protocol.wire.messages import TURN_WAIT_S, Announce, Fetch, Propose, Stored, Withdraw, Write
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.world import simulated
@@ -171,7 +170,7 @@ async def test_a_near_writer_does_not_wait_a_second_for_a_busy_one_whose_route_h
 @simulated(converges=False)
 async def test_a_claim_keeps_its_place_while_it_is_sent_again_after_a_long_wait(world):
     file, (slow, first, second) = await writer_and_rivals(world, 3)
-    world.patches.enter_context(mock.patch.object(timing, "turn_s", lambda *_: WAIT_S + 0.12))
+    world.patches.enter_context(mock.patch.object(timing, "turn_s", lambda *_: TURN_WAIT_S + 0.12))
     world.hold(Write, sources=[slow.device])
     never, saves = slow.write(0, b"never"), []
     for device in first, second:

@@ -6,10 +6,12 @@ shares, counting those under other versions that have the same chunk, even if ev
 
 import asyncio
 
+from tenfold.base.waiting import together
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import NO_VERSION, Header
+from tenfold.format.tree import Span
 from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
@@ -21,16 +23,28 @@ from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
 
+_RUNS_AT_ONCE = 32
+
 
 async def check_changes(fetcher: Fetcher) -> None:
     """Raise FetchError unless all that an unsaved version has changed can be fetched. Servers need that to take it."""
     inquiry = Inquiry(fetcher.peers, fetcher.header.index)
     await inquiry.take(inquiry.holders.servers, lambda: len(inquiry.answers) >= WRITE_QUORUM)
     saved = recovery.saved_header(inquiry.heard)
-    for first, count in await unsaved_chunks(fetcher, inquiry.fetcher(saved) if saved else None):
-        for at in range(first, first + count, MAX_RUN_CHUNKS):
-            fetcher.keep_pinned()
-            await fetcher.records(at, min(MAX_RUN_CHUNKS, first + count - at))
+    spans = await unsaved_chunks(fetcher, inquiry.fetcher(saved) if saved else None)
+    runs = [
+        (at, min(MAX_RUN_CHUNKS, first + count - at))
+        for first, count in spans
+        for at in range(first, first + count, MAX_RUN_CHUNKS)
+    ]
+
+    async def check(run: Span) -> None:
+        fetcher.keep_pinned()
+        await fetcher.records(*run)
+
+    # Scattered edits leave hundreds of short runs. Those that are fetched together are no more than one long run.
+    longest = max((count for _, count in runs), default=MAX_RUN_CHUNKS)
+    await together(map(check, runs), min(_RUNS_AT_ONCE, MAX_RUN_CHUNKS // longest))
 
 
 async def check_lost(peers: Peers, index: bytes, salvaged: Header | None) -> Header | None:
