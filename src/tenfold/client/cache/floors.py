@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import shutil
 import struct
 import zlib
 from pathlib import Path
@@ -72,6 +71,8 @@ class Floors:
             self._floors = {index: max(self._load(index), old) for index, old in self._unsaved.items() if old}
             self.save()
             if not self._unsaved:
+                import shutil
+
                 shutil.rmtree(folder)
 
     def _save_soon(self, index: bytes, version: Version | None) -> None:

@@ -12,9 +12,9 @@ size or time has changed, unless the file has grown.
 import io
 import os
 import stat
+import sys
 from collections.abc import Callable
 from contextlib import suppress
-from tempfile import SpooledTemporaryFile
 from time import sleep
 from typing import IO, NamedTuple
 
@@ -67,11 +67,16 @@ class Stamp:
         return bool(first and now and now != first and now.size <= first.size)
 
     def _now(self) -> _Seen | None:
-        if not isinstance(self._stream, SpooledTemporaryFile):  # Asking would move its content to the disk.
+        if not _is_spooled(self._stream):  # Asking would move its content to the disk.
             with suppress(AttributeError, NotImplementedError, OSError, TypeError, ValueError):
                 if stat.S_ISREG((found := os.fstat(self._stream.fileno())).st_mode):
                     return _Seen(found.st_size, found.st_mtime_ns)
         return None
+
+
+def _is_spooled(stream: IO[bytes]) -> bool:
+    """Nothing is, until someone has imported `tempfile`, which small commands do without."""
+    return isinstance(stream, getattr(sys.modules.get("tempfile"), "SpooledTemporaryFile", ()))
 
 
 def is_on_disk(file: IO[bytes]) -> bool:
