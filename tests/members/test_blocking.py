@@ -36,6 +36,7 @@ from tests.operations.test_cooperative import Member
             "GridPath",
             {
                 "file",
+                "followed",
                 "holder",
                 "known_trail",
                 "own_cap",

@@ -4,6 +4,9 @@ import json
 import os
 from contextlib import closing
 
+import fsspec
+
+from tenfold import connect_blocking
 from tests.live_grid import tenfold
 from tests.mount.test_webdav import Dav
 from tests.operations.test_cooperative import Member, coop, publish
@@ -118,3 +121,50 @@ def test_webdav_follows(member, port):
             assert probe()
         assert dav("PUT", "ledger", b"ann").status == 204
     assert olga("get", "home:team/ledger").text == "ann"
+
+
+def test_whole_trees_include_linked_shares_after_a_removal(member, port, tmp_path):
+    """Each is the first to meet the links since the removal."""
+
+    def remove_someone():
+        with connect_blocking(olga.home) as grid:
+            for path in "home:team", "home:minutes":
+                grid.shares.add(path, "bob")
+                grid.shares.remove(path, "bob")
+
+    olga, ann = member("olga"), member("ann")
+    with connect_blocking(olga.home) as grid:
+        grid.path("home:team").mkdir()
+        for path in "home:team/ledger", "home:minutes":
+            grid.path(path).create(b"olga")
+        code = grid.shares.add("home:team", ann.name, write=True)
+        grid.shares.add("home:minutes", ann.name)
+    with connect_blocking(ann.home) as grid:
+        grid.shares.accept(code)
+        grid.path("home:work").mkdir()
+        for name in "team", "minutes":
+            grid.path(f"home:work/{name}").link(grid.path(f"{name}:"))
+    names = ["work", "work/minutes", "work/team", "work/team/ledger"]
+    for command in ["find"], ["find"], ["ls", "-r"], ["ls", "-r", "-l"]:
+        remove_someone()
+        said = ann(*command, "home:").text
+        assert [line.split()[-1] for line in said.splitlines()] == names and "deleted" not in said
+    remove_someone()
+    ann("cp", "-r", "home:work", tmp_path)
+    assert [(tmp_path / name).read_bytes() for name in names[1::2]] == [b"olga"] * 2
+    for source, target in ("work/team", "home:work"), ("work", "home:"):
+        remove_someone()
+        (tmp_path / "work/minutes").unlink(missing_ok=True)
+        (tmp_path / "work/team/ledger").write_text(source)
+        ann("cp", "-r", tmp_path / source, target)
+        assert olga("get", "home:team/ledger").text == source
+    remove_someone()
+    files = fsspec.filesystem("tenfold", home=str(ann.home), skip_instance_cache=True)
+    with closing(files.grid):
+        assert [one["type"] for one in files.ls("home:work")] == ["file", "directory"]
+    with closing(Dav(ann.home, "home:", port)) as dav:
+        for path, text in ("work/team/ledger", b"work"), ("work/minutes", b"olga"):
+            remove_someone()
+            assert dav("GET", path).body == text
+        remove_someone()
+        assert b"getcontentlength>4<" in dav("PROPFIND", "work", Depth="1").body

@@ -93,11 +93,16 @@ class NameIndex:
         stack, entered = [(one.name, one) for one in reversed(self._new.listings[self._body])], {self._body}
         while stack:
             path, name = stack.pop()
-            error = self._errors.get(name.directory)
-            yield path, name, None if name.is_link and isinstance(error, DeletedError) else error
+            yield path, name, None if self._is_dead_link(name) else self._errors.get(name.directory)
             if name.directory and name.directory not in entered:
                 entered.add(name.directory)
                 stack += [(f"{path}/{one.name}", one) for one in reversed(self._new.listings.get(name.directory, ()))]
+
+    def dead_links(self) -> list[tuple[str, Name]]:
+        return [(path, name) for path, name, _ in self.names() if self._is_dead_link(name)] if self._errors else []
+
+    def _is_dead_link(self, name: Name) -> bool:
+        return name.is_link and isinstance(self._errors.get(name.directory), DeletedError)
 
     async def _visit(self, pair: tuple[Name, frozenset[str] | None]) -> list[tuple[Name, frozenset[str] | None]]:
         """A directory comes with the hints of the logs above it, or with None if those may have missed a change."""

@@ -220,7 +220,18 @@ class Location:
 
     async def entries(self) -> list[Entry]:
         """The directory's entries, as of one version, in order of their names."""
-        return await (await self._directory()).entries()
+        return await self.followed(await (await self._directory()).entries())
+
+    async def followed(self, entries: list[Entry]) -> list[Entry]:
+        """Entries of the directory here, with each link to a named share as a path through it would find it."""
+        links = [entry for entry in entries if entry.grant and not entry.counted]
+        if not (links and isinstance(self.root, str)):
+            return entries
+        by_name: dict[str, Entry] = {}
+        with suppress(PathError):  # The directory has been moved since it was listed.
+            follow = partial(to_shares.led_on, self.grid.aliases, self.root, await self.trail())
+            by_name = {link.name: link for link in await each(links, follow)}
+        return [by_name.get(entry.name, entry) for entry in entries]
 
     async def info(self, entry: Entry | None = None) -> Info:
         """Pass the entry if a listing has already given it."""
@@ -255,6 +266,7 @@ class Location:
                     children = read.pop(entry.cap) if entry.cap in read else await path.directory_of(entry).entries()
                     if isinstance(children, TenfoldError):
                         raise children
+                    children = await path.followed(children)
                 except TenfoldError as error:
                     if not on_error:
                         raise

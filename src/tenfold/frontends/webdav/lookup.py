@@ -9,11 +9,11 @@ from contextlib import suppress
 from tenfold.base.waiting import abandon
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import NotDirectoryError
+from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.location import Info
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.reader import SMALL_FILE_BYTES
-from tenfold.errors import DeletedError, TenfoldError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 
 REMEMBERED = 10_000
@@ -32,7 +32,7 @@ class Lookup:
     async def trail(self, names: Names) -> list[Entry]:
         """The entries from the root on, as far as they exist."""
         try:
-            trail = await GridPath(self._grid, root := self.root, names).known_trail()
+            trail = await self._known_trail(GridPath(self._grid, root := self.root, names))
             if not names:
                 await self._grid.file(root).stat()
         except NotDirectoryError:
@@ -45,6 +45,18 @@ class Lookup:
         if len(trail) > len(names) and trail[-1].cap:
             self.remember(names, trail[-1].cap)
         return trail
+
+    def as_named(self, names: Names) -> GridPath:
+        """Only by this path does a link to a named share take a fresh key."""
+        return GridPath(self._grid, self._place.root, (*self._place.names, *names))
+
+    async def _known_trail(self, path: GridPath) -> list[Entry]:
+        with suppress(DeletedError):
+            if not (trail := await path.known_trail())[-1].grant:
+                return trail
+        with suppress(NotFoundError, PathError):
+            await self.as_named(path.names).known_trail()
+        return await path.known_trail()
 
     async def trail_to_edit(self, names: Names) -> list[Entry]:
         """The file is claimed meanwhile."""
