@@ -82,6 +82,22 @@ def test_it_goes_on_if_the_first_run_died_as_it_made_the_directory(shared_grid, 
     assert (cli("ls", new).text.split() if side == "grid" else os.listdir(new)) == ["f" if made else "notes"]
 
 
+def test_it_goes_on_if_the_first_run_died_as_it_named_a_whole_tree(shared_grid, tmp_path, monkeypatch):
+    async def die(*arguments):
+        assert await plant(*arguments)
+        raise KeyboardInterrupt
+
+    cli, plant = shared_grid.cli, copying.GridEnd.plant
+    source, new = tmp_path / "notes", cli("mkdir").text + "/new"
+    source.mkdir()
+    for name in "abcdef":
+        (source / name).write_bytes(bytes(200_000 if name == "f" else 1))
+    monkeypatch.setattr(copying.GridEnd, "plant", die)
+    assert main(["cp", "-r", str(source), new, "--home", str(shared_grid.home)]) == 130
+    cli("cp", "-r", str(source), new)
+    assert cli("ls", new).text.split() == list("abcdef")
+
+
 def test_it_goes_on_if_the_first_run_was_stopped_as_it_closed_its_connection(shared_grid, tmp_path, monkeypatch):
     @asynccontextmanager
     async def stopped_at_the_end(home):

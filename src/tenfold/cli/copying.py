@@ -36,6 +36,7 @@ from tenfold.errors import (
     TenfoldError,
     UnavailableError,
 )
+from tenfold.format.caps import Cap
 
 FILES_AT_ONCE = 64
 LARGE_AT_ONCE = 1
@@ -158,13 +159,14 @@ class Copy:
         self._copied = 0
         self._target: GridEnd | None = None
         """Unless it is local."""
+        self._unfinished: UnfinishedCopy | None = None
         self._failure: TenfoldError | None = None
         self._skipped: list[tuple[End, Exception]] = []
 
     async def run(
         self, sources: list[End], target: End, *, inside: bool, unfinished: UnfinishedCopy | None = None
     ) -> None:
-        self._target = target if isinstance(target, GridEnd) else None
+        self._target, self._unfinished = target if isinstance(target, GridEnd) else None, unfinished
         self._may_plant = not sources[1:] or len(sources) == len({fold(source.name) for source in sources} - {""})
         jobs = []
         for source in sources:
@@ -303,12 +305,17 @@ class Copy:
 
     async def _plant(self, job: Job, item: Item) -> list[Job] | None:
         """Copies as much of a local tree to a free name as one step takes. Returns what is left, if it has."""
+
+        def note(top: Cap) -> None:
+            if self._unfinished and target is self._target:
+                self._unfinished.note_coming(top)
+
         source, target, above, _ = job
         if not (isinstance(source, LocalEnd) and isinstance(target, GridEnd) and target.is_free):
             return None
         if not (part := await TreePart.of(source, item, above)):
             return None
-        if not (planted := await target.plant(self._copier, part.new, part.size)):
+        if not (planted := await target.plant(self._copier, part.new, part.size, note)):
             return None
         self._copied += len(planted)
         targets: dict[Names, GridEnd] = {(): target}

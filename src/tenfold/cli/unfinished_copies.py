@@ -2,7 +2,8 @@
 
 The first run makes NEW, so the same words would then mean NEW/SOURCE. Until a run has got to its end, a note in the
 device folder says which directory it made. Another one that has the same path is no repeat. A run can die between
-making NEW and that note, so an earlier one has just the words of the command. It holds only for an empty directory.
+making NEW and that note, so an earlier one has just the words of the command. It holds only for an empty directory,
+so one that comes with its content is noted before it has the name.
 """
 
 import os
@@ -14,6 +15,7 @@ from pathlib import Path
 from tenfold.cli.ends import End, GridEnd
 from tenfold.client.local.tickets import ticket_name
 from tenfold.errors import BadInputError, RefusedError, UnavailableError
+from tenfold.format.caps import Cap
 from tenfold.frontends.sync.disk.system import identity_at
 
 
@@ -40,6 +42,10 @@ class UnfinishedCopy:
             await self._note_made()
             raise
         await self._note_made()
+
+    def note_coming(self, made: Cap) -> None:
+        with suppress(OSError):
+            self._note_for(made.index.hex()).touch(0o600)
 
     async def forget(self) -> None:
         """Closing the connection takes a while, and a command that is stopped then has not got to its end."""
