@@ -119,6 +119,23 @@ def test_an_alias_that_was_then_unshared_by_hand_is_not_named_again(make_grid):
     assert b"'loose'" not in zoe("rekey", code, "--unshare", code=None).stderr
 
 
+def test_a_writable_link_is_named_and_does_not_keep_the_rest_of_its_tree_open(make_grid):
+    zoe, theirs = Member(grid := make_grid(), "zoe"), grid.cli("mkdir").text
+    zoe("put", "-", "home:diary", stdin=b"dear")
+    for name in "team", "removed":
+        zoe("ln", theirs, f"home:{name}")
+    zoe("rm", "-r", "home:removed")
+    stolen, code = zoe("cap", "read", "home:diary").text, new_key(grid)
+    for _ in range(2):
+        said = zoe("rekey", code, "--unshare", code=4).stderr.decode()
+        assert "home:team is another member's" in said and "--links" not in said
+        grid.cli("get", stolen, code=3)
+    zoe("put", "-", "home:team/ledger", stdin=b"zoe")
+    assert (grid.cli("get", f"{theirs}/ledger").text, zoe("get", "home:diary").text) == ("zoe", "dear")
+    zoe("trash", "restore", "home:removed")
+    zoe("put", "-", "home:removed/secret", code=4)
+
+
 def test_a_read_only_link_is_named_until_its_owner_unshares_and_a_second_run_erases_nothing(make_grid):
     zoe = Member(grid := make_grid(), "zoe")
     grid.cli("alias", "create", "payroll")

@@ -11,6 +11,7 @@ key that also depends on the member's new device key. The keeper knows that one,
    copy, so nothing is lost wherever this is cut off.
 4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
    directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
+   Links that lead out of a tree are kept and named, since refusing it would leave the thief all the rest.
 5. A thief can make an unsharing fail. So step 1 marks each such alias as being unshared, and only a finished unsharing
    removes the mark. Until then, a restore builds a new tree under fresh keys: see `history/roots.py`.
 
@@ -35,7 +36,7 @@ from tenfold.client.directory.shortages.overdraft import making
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
-from tenfold.client.directory.unshare.outward_links import all_lead_to_shares, indexes_inside
+from tenfold.client.directory.unshare.outward_links import indexes_inside, weaken_removed
 from tenfold.client.history.names import Names
 from tenfold.client.history.roots import aside_name
 from tenfold.client.sharing.after_theft import accepted_grants, end_grants
@@ -172,12 +173,10 @@ async def take_caps_back(home: Path) -> dict[str, str]:
                     await _refuse_if_linked(grid, entry.write_cap)
                     progress.add((await _links_out(grid, entry.name)).values())
                     write_record(notes, progress)
-                    keeps = await all_lead_to_shares(grid, entry.write_cap)  # Only their owners can close those.
                     for _ in range(1 + bool(entry.next_cap)):  # The first run only finishes what the thief has seen.
-                        await grid.path(f"{entry.name}:").unshare(links="keep" if keeps else None)
-                    if keeps:  # The thief may have added one meanwhile.
-                        progress.add((await _links_out(grid, entry.name)).values())
-                    top = (await grid.aliases.get(entry.name)).write_cap()
+                        await grid.path(f"{entry.name}:").unshare(links="keep")
+                    progress.add((await _links_out(grid, entry.name)).values())  # The thief may have added one.
+                    await weaken_removed(grid, top := (await grid.aliases.get(entry.name)).write_cap())
                     progress.fresh += indexes_inside(top, await Walk(grid).through([Place.of(top)]))
                     write_record(notes, progress)
             except TenfoldError as error:

@@ -52,10 +52,15 @@ async def refuse_any(session: Session, top: WriteCap, walk: Walk) -> None:
         raise OutwardLinksError(links)
 
 
-async def all_lead_to_shares(session: Session, top: WriteCap) -> bool:
-    """Whether there are any, and each is marked as a link to a named share, and none is in the trash."""
-    links = await _find(session, top, await Walk(session).through([Place.of(top)]))
-    return bool(links) and all(link.entry.grant and not link.removed_us for link in links)
+async def weaken_removed(session: Session, top: WriteCap) -> None:
+    """After an unsharing that has kept links which the member did not choose to keep."""
+    await _weaken_removed(session, await _find(session, top, await Walk(session).through([Place.of(top)])))
+
+
+async def _weaken_removed(session: Session, links: list[Item]) -> None:
+    if removed := [link for link in links if link.removed_us]:
+        await each(removed, partial(_make_read_only, session))
+        log.warning("these links in the trash lead out of the tree, and now only read: %s", _listed(removed))
 
 
 async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], choice: Choice | None) -> None:
@@ -63,9 +68,7 @@ async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], cho
     found = await _find(session, top, await Walk(session).through([Place.of(top)]))
     if found and choice == "keep":
         return log.warning("%s", _describe(found))
-    if removed := [link for link in found if link.removed_us]:
-        await each(removed, partial(_make_read_only, session))
-        log.warning("these links in the trash lead out of the tree, and now only read: %s", _listed(removed))
+    await _weaken_removed(session, found)
     links, copying = [link for link in found if not link.removed_us], _Copying(session, fresh)
     if links and not choice:
         raise OutwardLinksError(links)
