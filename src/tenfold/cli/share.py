@@ -7,6 +7,7 @@ import sys
 from tenfold.cli.pasted import add_code, read_code
 from tenfold.cli.places import on_grid, shown
 from tenfold.client.api.grid import Grid
+from tenfold.client.history.former_keys import warn_of_erased
 from tenfold.client.sharing.shares import Given, Received
 from tenfold.errors import RefusedError
 
@@ -40,6 +41,8 @@ def add_share(parser: argparse.ArgumentParser) -> None:
 async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
     path, name = grid.path(arguments.path), arguments.name
     code = await grid.shares.add_untold(path, name, write=arguments.write, links=arguments.links, force=arguments.force)
+    if arguments.write and not arguments.force:
+        await warn_of_erased(path)
     print(f"{shown(name)} can {'read and change' if arguments.write else 'read'} {shown(str(path))}.")
     if code:
         print("Send them this code privately, as you would a password. They give it to 'tenfold share accept'.")

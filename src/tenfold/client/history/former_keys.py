@@ -7,9 +7,11 @@ headers likewise lead to a hard link that has parted from its name, and those op
 Forgetting at each move would let ransomware erase history. So a cap is refused instead, until the member has chosen.
 """
 
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
@@ -25,8 +27,13 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.history.reverting import changed_chunks
-from tenfold.errors import NotFoundError, RefusedError, vouched
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
+from tenfold.format import pointer
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
+from tenfold.protocol.file import keeping
+from tenfold.protocol.wire.features import PROTOCOL_6
+
+log = logging.getLogger(__name__)
 
 _AT_ONCE = 8
 _NAMES_SHOWN = 5
@@ -43,13 +50,17 @@ class Former(NamedTuple):
 class FormerKeysError(RefusedError):
     def __init__(self, label: str, found: Sequence[Former]) -> None:
         self.paths = sorted({one.path for one in found})
-        more = len(self.paths) - _NAMES_SHOWN
-        listed = ", ".join(map(repr, self.paths[:_NAMES_SHOWN])) + f" and {more} more" * (more > 0)
+        listed = _listed(self.paths)
         super().__init__(
             f"through its history, {label!r} would also open what was {listed} there and now lives elsewhere; first run"
             " 'tenfold history --forget-moved' on it or on its link that leads there, or 'tenfold unshare' on those."
             " For eight days after a midnight at which they were there, only 'unshare' helps"
         )
+
+
+def _listed(paths: Sequence[str]) -> str:
+    more = len(paths) - _NAMES_SHOWN
+    return ", ".join(map(repr, paths[:_NAMES_SHOWN])) + f" and {more} more" * (more > 0)
 
 
 async def check(session: Session, top: Entry, label: str, *, for_writers: bool, within: Entry | None = None) -> None:
@@ -59,6 +70,39 @@ async def check(session: Session, top: Entry, label: str, *, for_writers: bool, 
         found = await _outside(session, found, await _Tree.of(session, within, links=True))
     if found:
         raise FormerKeysError(label, found)
+
+
+async def warn_of_erased(place: Location) -> None:
+    """Names the erased content that a write cap of it opens, since servers still hold that. It asks about every file.
+
+    A refusal would leave no way to share a tree after `unshare`. See journal/caps-after-an-erasure.md.
+    """
+    session = place.grid
+    try:
+        if PROTOCOL_6 not in session.peers.groups.roster.features:
+            return
+        tree, kept = await _kept(session, await place.entry(), for_writers=True, links=True)
+        named = [*((one.cap, one.path) for one in kept), *((cap, at) for at, one in tree.entries for cap in one.caps)]
+        files = {cap: at or str(place) for cap, at in named if isinstance(cap, WriteCap) and not cap.directory}
+        are_held = await each(files, partial(_has_erased_holds, session))
+    except TenfoldError as error:
+        return log.warning("whether this also opens what was erased in the last eight days is not known: %s", error)
+    if paths := sorted({*compress(files.values(), are_held)}):
+        log.warning(
+            "this also opens what was erased of %s, which servers hold for up to eight days; a copy would not",
+            _listed(paths),
+        )
+
+
+async def _has_erased_holds(session: Session, cap: Cap) -> bool:
+    """A file that has moved to fresh keys does not count, since its content lives on."""
+    with suppress(NotFoundError), vouched():
+        past = session.file(cap).past._replace(with_held=True)
+        header = (await past.finder_of(cap).find())[0].header
+        if (erased_below := keeping.erased_by(header)) and not pointer.is_closed(header):
+            erased = (one for one in await past.own() if one.is_only_held and one.header.sequence < erased_below)
+            return any(one.has_content and not one.is_repeated for one in erased)
+    return False
 
 
 async def check_arrival(source: Location, above: Sequence[Entry], target: Location, trail: Sequence[Entry]) -> None:
@@ -106,16 +150,22 @@ class _Tree(NamedTuple):
 async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool) -> list[Former]:
     if not isinstance(top.cap, WriteCap):
         return []
+    tree, kept = await _kept(session, top, for_writers=for_writers, links=links)
+    found, count = await _outside(session, kept, tree), 0
+    while len(found) not in (0, count):  # A walk misses what is added or moved within the tree meanwhile.
+        found, count = await _outside(session, found, await _Tree.of(session, top, links=links)), len(found)
+    return found
+
+
+async def _kept(session: Session, top: Entry, *, for_writers: bool, links: bool) -> tuple[_Tree, list[Former]]:
+    """With all the caps that its history has."""
     tree, keepers = await _Tree.of(session, top, links=links, despite_moves=True), dict[Cap, str]()
     for path, entry in tree.entries:
         if isinstance(entry.cap, WriteCap) and (links or entry.counted or entry is top):
             may_point = entry.pointers if entry.counted else entry.caps
             keepers |= dict.fromkeys(entry.caps * for_writers if entry.cap.directory else may_point, path)
     kept = await each(keepers.items(), partial(_kept_under_each_key, session, for_writers), _AT_ONCE)
-    found, count = await _outside(session, [one for formers in kept for one in formers], tree), 0
-    while len(found) not in (0, count):  # A walk misses what is added or moved within the tree meanwhile.
-        found, count = await _outside(session, found, await _Tree.of(session, top, links=links)), len(found)
-    return found
+    return tree, [one for formers in kept for one in formers]
 
 
 async def _kept_under_each_key(session: Session, for_writers: bool, place: tuple[Cap, str]) -> list[Former]:
