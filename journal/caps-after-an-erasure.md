@@ -26,3 +26,8 @@ write cap for eight days after an `unshare`, which is just when a member wants t
 `unshare` must first erase the history of each directory that it has made. A run that spans a midnight would still leave
 a held version with old caps. And without a way out that keeps history, emptying the trash would keep a member from
 sharing any directory above it for eight days.
+
+## What was kept
+
+The patch's search, as a warning: `cap write` and `share add --write` name the files whose erased content the cap opens. That is no cure, so the issue stays open.
+It asks about every file of the tree, and `--force` skips it. The API, the app and a move into a share say nothing. `tests/versions/test_caps_after_erasing.py` has five ways to erase.

@@ -15,3 +15,6 @@
 **Test.** `versions/test_by_name.py::test_undoing_a_forced_move_shows_the_moved_files_cap_nothing_new`.
 
 A second tester showed the same by path, for a younger file that came out of a shared directory: nothing marks that as given. It has an expected failure there too.
+
+**Caps that a program takes from `mkdir`, a `File` or an entry** are not noted as given either, and that stays open. Every front end holds such caps, so noting them would mark every file, and each move would then be a copy to fresh keys.
+Treating every newer directory as given would refuse the restore of a file whose parent has been made again. The `mkdir` command does note the cap that it prints.
