@@ -50,8 +50,8 @@ class RemovedLinkError(RefusedError):
             " 'tenfold trash empty' on a directory above that link, or restore it and use 'tenfold rm --final'"
             if links
             else f"{path!r} is not {ending.value}, since it has a hard link in a trash that you cannot reach; have that"
-            " emptied. With '--links copy', 'tenfold unshare' and 'tenfold share' leave the link a copy that the file's old"
-            " caps can open and spoil"
+            " emptied. With '--links copy', 'tenfold unshare' and 'tenfold share' leave the link a copy that the"
+            " file's old caps can open and spoil"
         )
 
 
