@@ -149,11 +149,29 @@ async def link_to_a_colleagues_directory(thief):
     await thief.path("home:out").link(thief.path("accounts:"))
 
 
+async def swap_a_directory_for_a_link(thief):
+    await thief.path("home:papers").rename(moved := thief.path((await thief.create(directory=True)).cap) / "papers")
+    await thief.path("home:papers").link(thief.path((await moved.entry()).cap))
+
+
+async def swap_a_file_for_a_link(thief):
+    await thief.path("home:papers/p0").rename(moved := thief.path((await thief.create(directory=True)).cap) / "p0")
+    await thief.path("home:papers/p0").link(thief.path((await moved.entry()).cap))
+
+
 async def disown_the_alias(thief):
     await thief.aliases.add("home", await thief.aliases.remove("home"))
 
 
-@pytest.mark.parametrize("spoil", [spoil_the_top, spoil_a_file, link_to_a_colleagues_directory, disown_the_alias])
+LINKS = {
+    link_to_a_colleagues_directory: "out",
+    swap_a_directory_for_a_link: "papers",
+    swap_a_file_for_a_link: "papers/p0",
+}
+"""The rest of the tree gets fresh keys all the same."""
+
+
+@pytest.mark.parametrize("spoil", [spoil_the_top, spoil_a_file, disown_the_alias, *LINKS])
 def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_taken_back(household, tmp_path, spoil):
     grid, zoe, _, laptop = household
     overwrite(lambda *arguments: tenfold(*arguments, "--home", laptop), laptop, tmp_path)
@@ -163,12 +181,13 @@ def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_tak
 
     code = coop(grid, "rekey", "zoe").text
     publish(grid)
-    assert b"'home':" in zoe("rekey", code, "--unshare", code=4).stderr
+    left = f"home:{LINKS[spoil]}" if spoil in LINKS else "home"
+    assert f"'{left}':" in zoe("rekey", code, "--unshare", code=4).stderr.decode()
     midnight = f"{datetime.now(UTC).date()}T00:00Z"
-    if spoil is not spoil_the_top:
+    if spoil not in (spoil_the_top, *LINKS):
         assert b"restore all of home:" in zoe("restore", "home:papers/p0", "--at", midnight, code=4).stderr
     zoe("restore", "home:", "--at", midnight)
     assert copied(zoe, tmp_path / "back") == PAPERS
     with connect_blocking(zoe.home) as own:
-        assert known.isdisjoint({own.aliases.get("home"), *(own.path(f"home:{path}").entry().cap for path in PAPERS)})
+        assert known.isdisjoint(entry.cap for _, entry in own.path("home:").walk())
     zoe("restore", "home:papers/p0", "--at", midnight)
