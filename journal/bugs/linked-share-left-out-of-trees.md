@@ -12,3 +12,11 @@
 **Cost.** A listing reads the grant of each such link in it.
 
 **Test.** `tests/sharing/test_commands.py::test_whole_trees_include_linked_shares_after_a_removal`
+
+## Synced folders and mounts
+
+A folder that was stopped during the removal said "the file has been deleted" for good. It followed a link only at its first failure, and on the first way down the tree that came before the link had a path.
+It now follows after the tree is built, and before the plan. A link to a shared *file* was then still taken for an ended share, and kept out, since only directories had heirs. Its entry's lineage now says so.
+A mount showed such a file as empty and would not open it.
+
+**Tests.** `test_a_folder_that_was_stopped_during_a_removal_follows_its_linked_shares` and `test_a_link_to_a_shared_file_follows`, in `tests/sharing/`.

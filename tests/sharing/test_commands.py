@@ -10,7 +10,7 @@ from tenfold import connect_blocking
 from tests.live_grid import tenfold
 from tests.mount.test_webdav import Dav
 from tests.operations.test_cooperative import Member, coop, publish
-from tests.sharing.conftest import share
+from tests.sharing.conftest import link_two_shares, remove_someone_else, share
 
 
 def test_a_ledger_is_shared_and_one_colleague_is_removed(member, tmp_path):
@@ -128,22 +128,11 @@ def test_whole_trees_include_linked_shares_after_a_removal(member, port, tmp_pat
 
     def remove_someone():
         with connect_blocking(olga.home) as grid:
-            for path in "home:team", "home:minutes":
-                grid.shares.add(path, "bob")
-                grid.shares.remove(path, "bob")
+            remove_someone_else(grid)
 
     olga, ann = member("olga"), member("ann")
     with connect_blocking(olga.home) as grid:
-        grid.path("home:team").mkdir()
-        for path in "home:team/ledger", "home:minutes":
-            grid.path(path).create(b"olga")
-        code = grid.shares.add("home:team", ann.name, write=True)
-        grid.shares.add("home:minutes", ann.name)
-    with connect_blocking(ann.home) as grid:
-        grid.shares.accept(code)
-        grid.path("home:work").mkdir()
-        for name in "team", "minutes":
-            grid.path(f"home:work/{name}").link(grid.path(f"{name}:"))
+        link_two_shares(grid, ann)
     names = ["work", "work/minutes", "work/team", "work/team/ledger"]
     for command in ["find"], ["find"], ["ls", "-r"], ["ls", "-r", "-l"]:
         remove_someone()

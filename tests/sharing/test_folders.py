@@ -10,7 +10,7 @@ import pytest
 import tenfold
 from tenfold.frontends.sync.acting.open_notes import document_of
 from tests.live_grid import wait_for
-from tests.sharing.conftest import share
+from tests.sharing.conftest import link_two_shares, remove_someone_else, share
 from tests.sync.conftest import Device, files_under
 
 
@@ -136,3 +136,25 @@ def test_a_folder_says_who_else_has_a_document_open(member, folder):
     assert hers.status()["open_by"]
     (anns / "books/.~lock.ledger.ods#").unlink()
     wait_for(lambda: not hers.status()["open_by"])
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["once", "running"])
+def test_a_folder_that_was_stopped_during_a_removal_follows_its_linked_shares(member, tmp_path, is_running):
+    olga, ann = member("olga"), member("ann")
+    with tenfold.connect_blocking(olga.home) as grid, contextlib.ExitStack() as stack:
+        link_two_shares(grid, ann)
+        device = Device(tmp_path, ann("recovery-code").stdout, "home:", stack)
+        for text in b"first", b"second":
+            remove_someone_else(grid)
+            for path in "home:team/ledger", "home:minutes":
+                grid.path(path).put(text)
+            expected = {"work/team/ledger": text, "work/minutes": text}
+            if is_running:
+                device.start()
+                device.wait_until_it_has(expected)
+                device.wait_until_synced(2)
+                device.kill()
+            else:
+                device.once()
+                assert device.files() == expected
+            assert not device.status()["kept_out"]

@@ -2,11 +2,13 @@
 
 import errno
 import os
+from pathlib import Path
 
 import pytest
 
+import tenfold
 from tests.mount.mounting import Mount, needs_fuse
-from tests.sharing.conftest import share
+from tests.sharing.conftest import link_two_shares, remove_someone_else, share
 
 pytestmark = needs_fuse
 
@@ -49,3 +51,16 @@ def test_open_files_and_directories_follow(member, tmp_path):
             (mount / "notes").read_bytes()
     finally:
         mount.stop()
+
+
+def test_a_link_to_a_shared_file_follows(member, tmp_path):
+    olga, ann = member("olga"), member("ann")
+    with tenfold.connect_blocking(olga.home) as grid:
+        link_two_shares(grid, ann)
+        mount = Mount(ann.home, "home:", tmp_path / "mount")
+        try:
+            for look, expected in (os.path.getsize, 4), (Path.read_bytes, b"olga"):
+                remove_someone_else(grid)
+                assert look(mount / "work/minutes") == expected
+        finally:
+            mount.stop()

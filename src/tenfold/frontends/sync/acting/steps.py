@@ -878,7 +878,7 @@ class Steps:
         """Unless its share has ended, or the record proves no deletion, its files then go as any that were deleted."""
         assert step.synced
         was = replace(link := step.synced.remote, is_link=False)
-        is_succeeded = self._remote.tree.is_heir(step.path, was.identity)
+        is_succeeded = self._remote.tree.leads_on(step.path, was.identity)
         if not is_succeeded and (was.is_unproven or await has_ended(self._grid, link)):
             was = replace(was, content=ENDED)
         self._record.put({step.path: Synced(step.synced.local, was)})

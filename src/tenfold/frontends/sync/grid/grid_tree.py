@@ -13,7 +13,7 @@ from stat import S_IXUSR
 
 from tenfold.base import system
 from tenfold.base.database_files import WALS
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, Kind, mark_of
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.unshare import ancestry
 from tenfold.client.read.snapshot import Stat
@@ -124,6 +124,13 @@ class GridTree:
             return False
         section = self.ancestors.get(identity_of(entry.cap))
         return bool(section and ancestry.descends(section, entry.cap, bytes.fromhex(identity)))
+
+    def leads_on(self, path: str, identity: str) -> bool:
+        """The same for a link, which may also be one to a file that is shared by name."""
+        entry = self.entries.get(path)
+        if entry and entry.grant and entry.kind is Kind.FILE:
+            return mark_of(bytes.fromhex(identity)) in entry.was
+        return self.is_heir(path, identity)
 
     @property
     def ended(self) -> set[str]:

@@ -91,6 +91,8 @@ class RemoteTree:
         """The identities of directories that may have the other end of a move."""
         self._receiving: dict[str, float] = {}
         """When each was last found to have such an end."""
+        self._ended: set[str] = set()
+        """The identities of what has just been found deleted. Its paths are known only once the tree is built."""
         self._hints: set[str] = set()
         self._unannounced: set[str] = set()
         self._links_sought: dict[Cap, str] = {}
@@ -313,6 +315,10 @@ class RemoteTree:
         await self._build()
         await self._look_at({one for one in later if one not in tree.listings and one not in self.failures})
         await self._build()
+        ended, self._ended = self._ended, set()
+        if holders := await self.follow_grants(path for identity in ended for path in tree.paths_of(identity)):
+            await self._look_at(holders)  # No plan is to take a share that goes on for one that has ended.
+            await self._build()
 
     def rest(self, directories: Collection[str]) -> None:
         """Closes all but these and the last that were wanted, if many entries are at hand."""
@@ -399,9 +405,10 @@ class RemoteTree:
             if not cap.directory and file.latest:
                 await self.check_link_not_removed(cap, file.latest.header)
         except TenfoldError as error:
-            if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
-                await self.follow_grants(tree.paths_of(identity))
-                self._note_deleted(cap)
+            if isinstance(error, DeletedError):
+                self._ended.add(identity)
+                if not isinstance(self.failures.get(identity), DeletedError):
+                    self._note_deleted(cap)
             self.failures[identity], self._outdated = error, True
             self._changed.add(identity)
             return
@@ -447,14 +454,20 @@ class RemoteTree:
         ):
             raise RemovedError
 
-    async def follow_grants(self, paths: Iterable[str]) -> None:
-        """A link to what is shared by name takes that share's fresh keys, or new rights, only as a path passes it."""
+    async def follow_grants(self, paths: Iterable[str]) -> set[str]:
+        """A link to what is shared by name takes that share's fresh keys, or new rights, only as a path passes it.
+
+        Returns the identities of the directories in which one has.
+        """
+        holders = set()
         for path in list(paths):
             if (link := self.tree.directories.get(path) or self.entries.get(path)) and link.grant:
                 with suppress(TenfoldError):
                     if (await (self._place / path).entry()).cap != link.cap:
-                        self.suspect(self.nodes[parent_of(path)].identity)
+                        holders.add(holder := self.nodes[parent_of(path)].identity)
+                        self.suspect(holder)
                         self.wake()
+        return holders
 
     def _note_deleted(self, cap: Cap) -> None:
         """Only its directory can say what has become of it."""
