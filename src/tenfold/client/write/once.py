@@ -15,6 +15,8 @@ import struct
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
+import msgspec
+
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.first_edit import FirstEdit
@@ -61,11 +63,10 @@ class AlreadyApplied(Exception):
         return dataclasses.replace(current, offset=offset, repeated=True)
 
 
-@dataclasses.dataclass
-class Record:
+class Record(msgspec.Struct):
     salt: bytes
-    own: Counts = dataclasses.field(default_factory=dict)
-    older: dict[bytes, Counts] = dataclasses.field(default_factory=dict)
+    own: Counts = msgspec.field(default_factory=dict)
+    older: dict[bytes, Counts] = msgspec.field(default_factory=dict)
     """By salt, those of replaced files, the latest first. They give way to its own when the record is full."""
 
     @classmethod

@@ -21,9 +21,10 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
+
+import msgspec
 
 from tenfold.base.waiting import abandon, wait
 from tenfold.client.write.stripe_plan import FAST_BYTES_S, LEAST_TAKERS, Run, may_take_stripes, passed_bytes, saves_time
@@ -70,8 +71,7 @@ _BUSY = 0.6
 """A line is idle if for a spell it sends less than this much of its rate."""
 
 
-@dataclass(eq=False)
-class _Holder:
+class _Holder(msgspec.Struct, eq=False):
     share: int
     link: Link
     protocol: int = 0
@@ -83,12 +83,12 @@ class _Holder:
     spare_bytes_s: float = 0.0
     """How fast it passes stripes on: at first by its own word, and then as measured."""
     is_measured: bool = False
-    work: list["_Passage"] = field(default_factory=list)
+    work: list["_Passage"] = msgspec.field(default_factory=list)
     direct_chunks: int = 0
     """Of the parts that this device is sending it."""
     gathered: tuple[float, float] = (-math.inf, -math.inf)
     """When it was told to gather the latest share that it has got, and when it got that."""
-    failures: list[int] = field(default_factory=lambda: [0] * TOTAL_SHARES)
+    failures: list[int] = msgspec.field(default_factory=lambda: [0] * TOTAL_SHARES)
     """Of its gathering, by the coder's share number."""
 
     @property
@@ -108,8 +108,7 @@ class _Holder:
             self.ask_at, self.rests = now + REST_S * 2**self.rests, self.rests + 1
 
 
-@dataclass(eq=False)
-class _Passage:
+class _Passage(msgspec.Struct, eq=False):
     """A stripe on its way through a coder."""
 
     part: Run
@@ -139,8 +138,7 @@ class _Passage:
         return self.request.length_of(self.request.unsent) if self.request else self.part.chunks * SEALED_BYTES
 
 
-@dataclass(eq=False)
-class _Want:
+class _Want(msgspec.Struct, eq=False):
     part: Run
     holder: _Holder
     reply: asyncio.Future[Message | None]

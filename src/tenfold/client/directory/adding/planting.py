@@ -11,8 +11,9 @@ file, whose freeing reads nothing in it.
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
+
+import msgspec
 
 from tenfold.client.directory.adding import arriving
 from tenfold.client.directory.concurrency import each
@@ -35,8 +36,7 @@ Names = tuple[str, ...]
 """A path from the top of the new tree, which is `()`."""
 
 
-@dataclass(frozen=True)
-class NewDirectory:
+class NewDirectory(msgspec.Struct, frozen=True):
     mode: int
     mtime_ns: int
 

@@ -6,8 +6,9 @@ Every chore is first written down in its directory, so one that never runs is do
 import asyncio
 from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
+
+import msgspec
 
 from tenfold.base.tasks import stop
 from tenfold.client.directory.entry import HIDDEN, Entry, State
@@ -31,8 +32,7 @@ _POSTED_REMEMBERED = 4096
 Chore = asyncio.Task[TenfoldError | None]
 
 
-@dataclass(eq=False)
-class Rider:
+class Rider(msgspec.Struct, eq=False):
     """A change to one row that can wait for the directory's next edit, and so costs no save of its own."""
 
     key: str
@@ -42,8 +42,7 @@ class Rider:
     saved: bool = False
 
 
-@dataclass(eq=False)
-class Hold:
+class Hold(msgspec.Struct, eq=False):
     """A hidden row that this session keeps renewing."""
 
     directory: Cap
@@ -55,14 +54,13 @@ class Hold:
     is_arriving: bool = False
 
 
-@dataclass
-class _Work:
+class _Work(msgspec.Struct):
     """The chores of one directory."""
 
-    tasks: dict[Chore, str] = field(default_factory=dict)
-    keys: Counter[str] = field(default_factory=Counter)
-    riders: list[Rider] = field(default_factory=list)
-    hurry: asyncio.Event = field(default_factory=asyncio.Event)
+    tasks: dict[Chore, str] = msgspec.field(default_factory=dict)
+    keys: Counter[str] = msgspec.field(default_factory=Counter)
+    riders: list[Rider] = msgspec.field(default_factory=list)
+    hurry: asyncio.Event = msgspec.field(default_factory=asyncio.Event)
     waiting: int = 0
 
 

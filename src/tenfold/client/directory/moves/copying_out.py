@@ -17,9 +17,10 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
+
+import msgspec
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.adding.successors import take_place_of
@@ -165,8 +166,7 @@ def _fresh_cap(session: Session, kind: Kind) -> WriteCap:
     return WriteCap(session.peers.host.random.randbytes(KEY_BYTES), directory=kind is Kind.DIRECTORY)
 
 
-@dataclass
-class _Node:
+class _Node(msgspec.Struct):
     """A file or directory, under the first of its names."""
 
     original: Entry
@@ -178,8 +178,8 @@ class _Node:
     """The last change of the original that the copy has."""
     version: str = ""
     """The copy's."""
-    children: dict[str, "_Node"] = field(default_factory=dict)
-    others: list[Entry] = field(default_factory=list)
+    children: dict[str, "_Node"] = msgspec.field(default_factory=dict)
+    others: list[Entry] = msgspec.field(default_factory=list)
     """Symlinks, links and further names."""
 
     def under(self) -> Iterator[tuple["_Node", "_Node"]]:

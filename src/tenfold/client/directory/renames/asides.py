@@ -12,7 +12,8 @@ in the old file is refused: see `origin.py`. Release 0.6.0 needs the new file's 
 
 from collections import OrderedDict
 from collections.abc import Hashable
-from dataclasses import dataclass
+
+import msgspec
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.names import fold
@@ -29,8 +30,7 @@ Place = tuple[Hashable, str, Cap]
 """A program, the key of the name that it has moved a file to, and the directory."""
 
 
-@dataclass
-class Aside:
+class Aside(msgspec.Struct):
     name: str
     """The key of the one that the file had."""
     file: File
