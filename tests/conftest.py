@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import os
 import shutil
-import signal
 import time
 
 import pytest
@@ -13,7 +12,7 @@ from tenfold.client.cache import siblings
 from tenfold.grid import ports
 from tests.live_grid import LiveGrid
 
-pytest_plugins = ["tests.slow", "tests.unguarded"]
+pytest_plugins = ["tests.hang_guard", "tests.slow", "tests.unguarded"]
 
 _DAY_S, _LONGEST_TEST_S = 86_400, 300
 
@@ -31,17 +30,6 @@ def pytest_configure():
     siblings.TAKERS = 0  # A test's own connections stand for other devices, although they often share a device folder.
     if os.environ.get("CI") and not (os.geteuid() == 0 and os.access("/dev/fuse", os.W_OK)):
         raise pytest.UsageError("CI needs root and /dev/fuse, or it would skip the audit and the mount's tests")
-
-
-@pytest.fixture
-def restart_timeout():
-    """For a test whose long parts need each other's results. A call gives the next part the limit of one test."""
-
-    def restart():
-        if signal.getitimer(signal.ITIMER_REAL)[0]:  # That is pytest-timeout's, unless it is switched off.
-            signal.setitimer(signal.ITIMER_REAL, _LONGEST_TEST_S)
-
-    return restart
 
 
 @pytest.fixture

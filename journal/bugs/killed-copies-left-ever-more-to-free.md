@@ -33,4 +33,6 @@ Not waiting for others' leftovers at the end was not built: short commands would
 Seven of the loops are of commands that end within 1 to 3 s, and each still takes 12 to 48 s at such a load. So nine loops under one limit time the machine.
 Each loop now has the limit to itself, through the fixture `restart_timeout`. The commands, kills, seed and checks are the same. Nine separate tests would be weaker, since each command here meets what the earlier ones have left.
 
+A model that had not written the change read it, and accepted it with one remark: it is looser in total time. The 221 s loop would now pass, so only the counts of the test below guard against that. A debt that never ends still fails.
+
 **Tests.** `tests/simulation/test_interrupted_copies.py` counts the saves and the rows.

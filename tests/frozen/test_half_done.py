@@ -93,8 +93,9 @@ async def remove_all(grid, tree):
 
 
 @pytest.mark.parametrize("tidies", [True, False], ids=["after tidy", "without tidy"])
-async def test_every_kill(tmp_path, monkeypatch, tidies):
+async def test_every_kill(tmp_path, monkeypatch, restart_timeout, tidies):
     async def for_each_tree(check):
+        restart_timeout()
         failures = []
         async with tenfold.connect(servers.home) as grid:
             for tree in trees:

@@ -47,7 +47,7 @@ def test_random_schedules_with_late_servers_keep_the_promises(kind, first):
         assert not violations, f"python -m tests.simulation --seed {seed} --kind {kind}\n{violations[0]}"
 
 
-def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
+def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed(restart_timeout):
     program = (
         "import sys; from tests.simulation.schedule import run_schedule\n"
         "for seed in sys.argv[1:]:\n"
@@ -56,6 +56,7 @@ def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
     )
 
     def traces(seeds, hash_seed):
+        restart_timeout()
         command = [sys.executable, "-c", program, *map(str, seeds)]
         environment = os.environ | {"PYTHONHASHSEED": hash_seed}
         return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2]).splitlines()
