@@ -34,6 +34,7 @@ def add_options(parser):
     parser.add_argument("--uplink", type=float, default=20, metavar="MBIT_S", help="scattered needs 34; try 1000")
     parser.add_argument("--rate", type=float, default=156, help="scattered edits a second")
     parser.add_argument("--stall-ms", type=float, default=0, help="the editor has other work for so long at a time")
+    parser.add_argument("--farther-ms", type=float, default=0, help="is added to the households' round trips")
     parser.add_argument("--away", type=int, default=0, help="servers that hang")
     parser.add_argument("--seconds", type=float, default=15)
     parser.set_defaults(servers=10)
@@ -152,7 +153,7 @@ def figures(writes):
 
 
 def measure(options):
-    line = Line(max(100, options.uplink), options.uplink, HOUSEHOLD_ONE_WAY_MS, 0)
+    line = Line(max(100, options.uplink), options.uplink, HOUSEHOLD_ONE_WAY_MS + options.farther_ms / 2, 0)
     with field(options, options.households, line) as made:
         made.found_cooperative()
         sharers = Sharers(made, options)
