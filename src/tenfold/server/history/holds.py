@@ -61,6 +61,8 @@ class Holds:
         """The files of which the disk has failed to read something, until repair has seen to it."""
         self.arrivals: dict[bytes, dict[int, int]] = {}
         """By file and signed time, when a save came whose time was far behind. Settling moves them to the shelf."""
+        self._digests: dict[bytes, tuple[object, int]] = {}
+        """By file, the store's mark of its holds, and their digest if none is settled."""
         self.wake = asyncio.Event()
         self._settle_s = SETTLE_S * (1 - shares.peers.key[0] / 1024)
         """A file's holders see the same saves. If they settled it together, no seven would be quick."""
@@ -119,11 +121,22 @@ class Holds:
         return [*keeping.to_hold(await self._store.peek(index)), *(copy for copy, _ in self.unshelved(index))]
 
     def digests(self, group: Group) -> dict[bytes, int]:
-        """For each file, the digest of the whole versions that have yet to be put on the shelf."""
+        """For each file, the digest of the whole versions that have yet to be put on the shelf.
+
+        Every fellow asks, and thousands of files may wait. So only those that have changed are looked at again.
+        """
+        files, settling, known = self.waiting | self.stuck, {index for index, _ in self.settled}, self._digests
+        for index in (known.keys() - files.keys()) | (known.keys() & settling):
+            del known[index]
         found = {}
-        for index in filter(group.holds, self.waiting | self.stuck):
-            held = {Kept.of(copy.header, *ending) for copy, ending in self.unshelved(index) if not copy.missing}
-            found[index] = digest_of(held)
+        for index in filter(group.holds, files):
+            mark = self._store.holds_mark(index)
+            if not (last := known.get(index)) or last[0] != mark:
+                held = {Kept.of(copy.header, *ending) for copy, ending in self.unshelved(index) if not copy.missing}
+                last = mark, digest_of(held)
+                if index not in settling:
+                    known[index] = last
+            found[index] = last[1]
         return found
 
     def ranked(self, index: bytes) -> list[tuple[Rank, Copy]]:
