@@ -5,7 +5,8 @@ python -m bench.overload --servers 20 --weak 6 --rates 100 200 300
 
 The weak servers, by default all, share one core. Capacity is what the grid serves while twenty devices each keep three
 operations under way. Then comes an open loop of small saves and reads, on files of uneven popularity. The devices of a
-process share files, and check every answer.
+process share files, and check every answer. More devices take more claims for each save, so `--saturating 60` gives
+the capacity for the open loop's own traffic, with as many operations under way.
 """
 
 import argparse
@@ -28,7 +29,7 @@ from bench.figures import summary
 from bench.localgrid import cpu_s, fresh_grid
 
 _FILE_BYTES = 4096
-_SATURATING_DEVICES = 20
+_UNDER_WAY = 60
 _SETTLING_S = 3
 _files: list[tuple[str, Contents]] = []
 
@@ -90,13 +91,13 @@ async def connect(home: str, devices: int, files: int, reads: float) -> list[Don
     return []
 
 
-async def saturate(devices: int, stop: float) -> list[Done]:
+async def saturate(devices: int, each: int, stop: float) -> list[Done]:
     async def work(device: Device) -> None:
         while time.monotonic() < stop:
             done.append(await device.operate(time.monotonic()))
 
     done: list[Done] = []
-    await asyncio.gather(*map(work, 3 * _devices[:devices]))
+    await asyncio.gather(*map(work, each * _devices[:devices]))
     return done
 
 
@@ -139,6 +140,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"servers": 10, "devices": 60, "processes": 5, "files": 20, "seconds": 20}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--saturating", type=int, default=20, help="how many devices find the capacity")
     parser.add_argument("--weak", type=int, help="how many servers share the core")
     parser.add_argument("--times", type=float, nargs="+", default=[3, 10, 0.5], help="of the capacity, in turn")
     parser.add_argument("--rates", type=float, nargs="+", help="operations a second, in place of --times")
@@ -162,7 +164,7 @@ def main() -> None:
         capacity = 0.0
         if not options.rates:
             stop, before_s = (start := time.monotonic()) + options.seconds / 2, sum(map(cpu_s, weak))
-            done = everywhere(saturate, _SATURATING_DEVICES // len(pools), stop)
+            done = everywhere(saturate, options.saturating // len(pools), _UNDER_WAY // options.saturating, stop)
             capacity, each_ms = served_s(done, start, stop), 1e3 * (sum(map(cpu_s, weak)) - before_s) / len(done)
             print(json.dumps({"capacity, a second": round(capacity), "ms each": round(each_ms, 2)}), flush=True)
         for amount in options.rates or options.times:
