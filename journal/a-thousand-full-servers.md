@@ -114,7 +114,7 @@ At `e4a5d3cb`, on machines with other processors, and with a new roster, so othe
 | Slots with a witness, in the last 189 s | 75% | 75% |
 | Files that were unavailable at the end | 0.4% | 4.9% |
 
-- **The cut.** Waiting out the outage worked as far as it went: servers' polls in the dark fell from 4,800 to 800 a second on the profiled tenth. But the returned servers still took 30 to 40 s to vote, since waiting devices' polls kept every machine busy. By then the wait had run out.
+- **The cut.** Waiting out the outage worked as far as it went: servers' polls in the dark fell from 4,800 to 800 a second on the profiled tenth. But the returned servers still took 30 to 40 s to vote, since every machine was busy, [partly with waiting devices' polls](waiting-out-a-wide-outage.md#polls-that-cannot-succeed). By then the wait had run out.
   The devices' own processes were up to 2 s behind, so the benchmark was at its limit too. Machines that hold 17 servers also make a restart compete with 11 busy neighbours, which a volunteer's would not.
 - **The storm** began two minutes after the cut's checks, and its calm was not yet calm. The busiest file lost four holders, which was not so in the first run, and confirmed 0.5% of its saves until the end. That alone is 59,000 of the 192,000 failures.
   But six more of the ten busiest, which had lost only one or two holders, were also failing after the revocation.

@@ -57,6 +57,24 @@ On six cores the restarts were still starved, now by devices. A thousand waiting
 The first two together cut what six blocked calls send to the survivors in 16 s from 890 requests to 482. The second by itself was tried in one pair of runs side by side, with 20,000 shares and four busy cores: 100 saves were slow from 10 s after the return, against 226.
 These three were not measured at the real size.
 
+## Polls that cannot succeed
+
+Waiting devices' polls were blamed again after the second run on 1,000 servers. The record bears that out only in part. On the profiled tenth, devices sent 3,250 polls a second in the calm, 4,750 in the dark, and 7,100 at most.
+But they sent fewer requests in all: 13,100 in the calm, 9,800 in the dark, and at most 12,600 in the 20 s after the return.
+
+The simulator agrees. Four devices with 25 files each make three calls a second, and 14 of 40 servers are dark for 15 s. A call sends the live servers 19 requests in the calm and 21 in the dark, however long it waits. Most of that is its first attempt.
+
+That attempt's polls are wasted if the council has just been found too small. A device now remembers that for 16 s, and asks only the missing servers, once for all its calls (`peers/shortfall.py`). When enough have answered, each call makes its own whole poll, so none is weaker or older.
+
+| | Before | Now |
+|---|---|---|
+| That scenario: polls; all requests to live servers in the dark | 2,006; 3,962 | 1,700; 3,655 |
+| Its waiting calls end, after the servers' start: median / p90 | 1.5 / 3.2 s | 1.5 / 2.6 s |
+| Five reads a second of one file for 15 s: polls to live servers | 872 | 342 |
+| The last of those reads ends after | 2.2 s | 2.2 s |
+
+Sharing a poll itself was not tried. It would have to begin after each of its calls, and a device's files are nearly all in different groups.
+
 ## The wait broke the promise of 30 s
 
 A late server waited for up to a minute while others kept returning. In `test_trickling_back.py`, four holders stay away and nine other servers return 3 s apart. Saves resumed after 42 s with round trips of 0.4 s, and after 45 s with 0.8 s.

@@ -15,6 +15,7 @@ from tenfold.net.link import Link, Links
 from tenfold.peers.alarm import Alarm
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
+from tenfold.peers.shortfall import Shortfall
 from tenfold.peers.vigil import Vigil
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.addresses import AddressBook
@@ -49,6 +50,7 @@ class Groups:
         self._groups: dict[int, Known] = {}
         self._alarms: dict[Known, Alarm] = {}
         self._vigils: dict[Known, Vigil] = {}
+        self._shortfalls: dict[Known, Shortfall] = {}
         self._has_heard_voteless = False
         self._refreshed_at = host.now()
         self._recall: Callable[[Group], View | None] = lambda group: None
@@ -158,12 +160,20 @@ class Groups:
             return True
         timer = asyncio.get_running_loop().call_later(_RELAYS_AFTER_S, self._try_relays, index, slots)
         try:
-            known = await self._poll(index, spare=spare)
+            if shortfall := self.shortfall(index, spare):
+                await self.join(asyncio.shield(shortfall.ask_missing(partial(self._is_polled, self._of(index), spare))))
+            known = None if self.shortfall(index, spare) else await self._poll(index, spare=spare)
         finally:
             timer.cancel()
         if not known:
             self._try_relays(index, slots)
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
+
+    def shortfall(self, index: bytes, spare: int) -> Shortfall | None:
+        """If a poll has lately fallen short, and too few have been heard since for one with so many to spare."""
+        if not (self._shortfalls and (shortfall := self._shortfalls.get(known := self._of(index)))):
+            return None
+        return shortfall if shortfall.stands(partial(self._is_polled, known, spare)) else None
 
     def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None, spare: int = 0) -> bool:
         """Whether the council is so small that no change can have been published without one of these.
@@ -235,7 +245,9 @@ class Groups:
             known = self._of(index)
             news = self.roster.serial, self.book.digest
             is_enough = partial(self._is_polled, known, spare)
-            polled = is_enough(await known.poll(is_enough, mend=thorough))
+            answers = await known.poll(is_enough, mend=thorough)
+            if not (polled := is_enough(answers)) and self.vigil(index):  # So only on a large grid.
+                self._shortfalls[known] = Shortfall(known, answers)
             if thorough or not polled:
                 await self._contacts.settle_news(POLL_TIMEOUT_S)
             if polled and known is self._of(index):
@@ -255,5 +267,5 @@ class Groups:
         roster = self.book.roster
         if roster.placement.bits != self._bits:
             self._bits = roster.placement.bits
-            self._groups, self._alarms, self._vigils = {}, {}, {}
+            self._groups, self._alarms, self._vigils, self._shortfalls = {}, {}, {}, {}
         self.on_news(self.book)
