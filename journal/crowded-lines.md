@@ -83,5 +83,5 @@ A new sender knows nothing of the cap for its first round trip, and pauses after
 Probes, dials after silence, new sessions, polls after a failure and operations that start again all draw on one allowance, which answers earn (`budget.py`).
 A fault therefore adds little to the work that servers are offered.
 
-While four of a file's holders answer late, a device also lets fewer saves and reads be under way at once (`peers/window.py`).
+While four of a file's holders answer late, a device also lets fewer saves and reads be under way at once (`peers/window.py`): down to eight, or two if they say that they are overloaded.
 The others wait on the device, where files take turns and edits to one file become one save.

@@ -79,6 +79,22 @@ The failures after the revocation can be had with lateness alone. All changes ab
 | One lost, 1 s added, 150 edits of 4 KiB a second for 30 s | The last ends after 328 s | After 57 s |
 | One of 13 lost, a random 0.5 s on average added to each server, four calls a second on 25 files | 18 of 160 fail with "fewer than the 7"; median 14 s | None fails; 5.9 s |
 
+## Two calls at a time
+
+`peers/window.py` had the same fault as the window for replies. While four holders of any file were 0.2 s late, it let two calls be under way, whether or not that helped.
+In the second run a device made three calls a second on average, and each took a second or so. So calls queued on the device, and 178,000 reads were refused as overloaded, mostly after about 50 s. The median request waited 27 ms for a server's processor, and 103 ms for its disk.
+
+The least is now eight, unless most of the groups in use say that they are overloaded, or the device's line has failed. Each row has the fixes above. Waits are the median and p99.
+
+| The least | 25 files, four calls a second, 0.3 s added | A random 0.5 s | Six appends a second, 0.4 s added: the longest |
+|---|---|---|---|
+| 2 | 1.9 / 4.0 s | 5.9 / 13.2 s | 8.8 s |
+| **8** | 0.8 / 1.8 s | 3.6 / 13.0 s | 0.8 s |
+| 16 | | 2.3 / 12.7 s | |
+| No limit | | 2.2 / 13.2 s | |
+
+Sixteen does better here, where lateness does not depend on the load. Eight was chosen because on a real grid it partly does, and that was not measured: servers in a storm now get more of the members' load.
+
 ## What is left
 
 - The runs on 1,000 servers did not record the devices' windows. That they failed for these reasons is inferred. Lost votes after the revocation are not ruled out.

@@ -7,7 +7,7 @@ import pytest
 
 from tenfold.net import budget
 from tenfold.peers.crowding import Crowding
-from tenfold.peers.window import LEAST, Window
+from tenfold.peers.window import LEAST, LEAST_UNASKED, Window
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Fetch, Write
 from tests.simulation.slow_processors import capacity, slow_down
@@ -15,12 +15,19 @@ from tests.simulation.world import simulated
 
 
 class Holder:
-    answered_at = math.inf
+    answered_at, backlog = math.inf, 0
 
     def __init__(self, asked_at=math.inf, silent_s=0.0):
         self.late_s = lambda time_s: time_s - asked_at
         self.lately_late_s = lambda: 1.0
         self.silent_s = lambda: silent_s
+
+
+class Overloaded:
+    """A `Crowding` in which these groups say so."""
+
+    def __init__(self, *groups):
+        self.covers = lambda holders, since=None: set(holders) in map(set, groups)
 
 
 async def run(window, holders, index, length_s, started):
@@ -45,9 +52,20 @@ async def size_after(world, holders):
 
 @simulated(servers=0, converges=False)
 async def test_only_four_holders_that_answer_late_narrow_the_window(world):
-    assert await size_after(world, [Holder(0) for _ in range(4)]) == LEAST
+    assert await size_after(world, [Holder(0) for _ in range(4)]) == LEAST_UNASKED
     assert await size_after(world, [*(Holder(0) for _ in range(3)), Holder()]) == math.inf
     assert await size_after(world, [Holder(0, silent_s=5) for _ in range(10)]) == math.inf
+
+
+@pytest.mark.parametrize(("overloaded", "size"), [(1, LEAST_UNASKED), (2, LEAST)])
+@simulated(servers=0, converges=False)
+async def test_it_narrows_further_only_if_most_groups_say_that_they_are_overloaded(world, overloaded, size):
+    groups = [[Holder(0) for _ in range(4)] for _ in range(3)]
+    window = Window(world.clock, Overloaded(*groups[:overloaded]))
+    running = asyncio.gather(*(run(window, holders, b"", 2, []) for holders in groups * 8))
+    await asyncio.sleep(1.9)
+    assert window.size == size
+    await running
 
 
 @simulated(servers=0, converges=False)
@@ -80,7 +98,8 @@ async def test_but_while_it_stays_behind_it_starts_no_more(world):
 
 @simulated(servers=0, converges=False)
 async def test_files_take_turns_however_many_operations_one_of_them_has(world):
-    window, holders, started = Window(world.clock, Crowding(world.clock)), [Holder(0) for _ in range(10)], []
+    holders, started = [Holder(0) for _ in range(10)], []
+    window = Window(world.clock, Overloaded(holders))
     first = asyncio.gather(*(run(window, holders, b"first", 1, started) for _ in range(3)))
     await asyncio.sleep(0.5)
     await asyncio.gather(first, *(run(window, holders, index, 1, started) for index in [b"busy"] * 20 + [b"quiet"]))
