@@ -17,6 +17,9 @@ from typing import Any
 from bench.scale.tally import Tally
 from tenfold.cli.main import main
 from tenfold.format.deed import Role
+from tenfold.protocol.membership.actions import Failed
+from tenfold.protocol.membership.duty import Duty
+from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.server.server import Server
 from tenfold.server.serving.connection import Connection
 
@@ -77,18 +80,42 @@ def _sample(number: int, frame: FrameType | None) -> None:
     _counts[f"in {name}"] += _SAMPLE_S
 
 
+def _awaited(task: asyncio.Task[None]) -> str:
+    """The innermost functions of membership in which a duty waits."""
+    names, coroutine = [], task.get_coro()
+    while code := getattr(coroutine, "cr_code", None):
+        names += [code.co_name] * _described(code)[2].startswith("server/membership/")
+        coroutine = getattr(coroutine, "cr_await", None)
+    return ">".join(names[3:] or names[-1:])
+
+
+def _states(server: Server) -> Counter[str]:
+    budget = server.membership.budget
+    states = Counter({"state servers": 1, "state late": int(budget.is_late or budget.are_answers_late())})
+    for duty in server.membership._duties.values():
+        if (seat := duty.seat).slot != NO_SLOT:
+            states.update(["state slots", *["state witnesses"] * seat.witness, *["state in_debt"] * bool(seat.early)])
+            if not (seat.witness or seat.early):
+                kind = "renewing" if seat.term else "caught_up_before" if seat.kept == seat.slot else "new"
+                states[f"voteless {kind}:{_awaited(duty.task)}"] += 1
+    return states
+
+
 async def _write_counts(server: Server) -> None:
     with Path(PROFILE_FOLDER, str(os.getpid())).open("a", buffering=1) as file:
         while True:
-            slots = server.membership.held()
-            states = {"state slots": len(slots), "state witnesses": sum(seat.witness for seat in slots)}
-            print(json.dumps([time.monotonic(), {**_counts, **states}]), file=file)
+            print(json.dumps([time.monotonic(), {**_counts, **_states(server)}]), file=file)
             _counts.clear()
             await asyncio.sleep(1)
 
 
 def _install() -> None:
-    serve, start = Connection._serve, Server.start
+    serve, start, step = Connection._serve, Server.start, Duty.step
+
+    def counted_step(duty: Duty, event: Any, *rest: Any) -> Any:
+        if isinstance(event, Failed):
+            _counts[f"setbacks {event.reason}"] += 1
+        return step(duty, event, *rest)
 
     def counted_serve(connection: Connection, number: int, request: Any, *rest: Any) -> Any:
         asker = "servers" if connection.admission.role == Role.SERVER else "members"
@@ -101,7 +128,7 @@ def _install() -> None:
         await start(server, *arguments)
         _writers.add(asyncio.create_task(_write_counts(server)))
 
-    Connection._serve, Server.start = counted_serve, profiled_start  # type: ignore[method-assign, assignment]
+    Connection._serve, Server.start, Duty.step = counted_serve, profiled_start, counted_step  # type: ignore[method-assign, assignment]
 
 
 _writers: set[asyncio.Task[None]] = set()

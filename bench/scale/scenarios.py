@@ -44,6 +44,13 @@ SCENARIOS = {
         Phase("revoked_30_s", 30, fault="revoke"),
         Phase("replacing", 270),
     ),
+    "revocation": (
+        _START[0],
+        Phase("storm", 30, fault="vanish"),
+        Phase("return", 20, fault="come_back"),
+        Phase("revoked", 30, fault="revoke"),
+        *(Phase(f"revoked_{after_s}_s", 30) for after_s in range(30, 150, 30)),
+    ),
     "restarts": (
         *_START,
         Phase("third_down", 10, fault="kill_third"),

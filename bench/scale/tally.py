@@ -62,7 +62,7 @@ class Tally(msgspec.Struct):
         """From `profiled_server.py`: for each phase, the largest of each kind, as all servers' sums in a second."""
         lines = []
         for phase, (start, stop) in _spans(phases):
-            for kind in "state", "cpu", "in", "at", "servers", "members":
+            for kind in "state", "voteless", "setbacks", "cpu", "in", "at", "servers", "members":
                 means = Counter({
                     name.partition(" ")[2]: sum(by.get(second, 0) for second in range(start, stop)) / (stop - start)
                     for name, by in self.sums.items()
