@@ -4,7 +4,10 @@ import asyncio
 
 from tenfold.protocol.membership.outages import BACKLOG_S, LONGEST_S, TURNS_S, Outage
 from tenfold.protocol.wire.group_messages import Endorse, Poll
+from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Look, Propose
+from tenfold.server.history.holds import SETTLE_S
+from tenfold.server.history.keeper import PUT_OFF_S
 from tests.simulation.world import simulated
 
 
@@ -115,5 +118,20 @@ async def test_earlier_versions_are_put_away_only_after_the_backlog(world):
         await file.replace(b"again")
         await asyncio.sleep(5)
     assert not server.store.archive.card(file.cap.index) and world.servers[1].server.store.archive.card(file.cap.index)
-    await asyncio.sleep(45)
+    server.membership.budget.follows_outage = bool
+    await asyncio.sleep(15)
     assert server.store.archive.card(file.cap.index)
+
+
+@simulated()
+async def test_a_server_that_stays_late_lists_earlier_versions_and_puts_them_away_ten_minutes_later(world):
+    file = await world.device().create(b"first")
+    await file.replace(b"second")
+    server, began_s = world.servers[0].server, world.clock()
+    server.membership.budget.are_answers_late = lambda: True
+    while not server.store.archive.card(file.cap.index):
+        assert (await world.servers[0].run(server.history.reads.versions(None, GetKept(file.cap.index)))).versions
+        assert world.clock() < began_s + PUT_OFF_S + 2 * SETTLE_S
+        await asyncio.sleep(20)
+        await file.read()
+    assert world.clock() > began_s + PUT_OFF_S

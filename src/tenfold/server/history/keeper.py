@@ -27,6 +27,8 @@ from tenfold.store.store import DiskFullError, StoreError, Urgency
 log = logging.getLogger(__name__)
 
 REVIEW_S = 600.0
+PUT_OFF_S = 600.0
+"""How much later a late server settles a file. That outlasts a storm, and one settling then does for ten."""
 _RETRY_S = 2.0
 _BATCH_FILES = 256
 _BATCH_S = 10.0
@@ -84,15 +86,14 @@ class Keeper:
         holds = self.holds
         return bool(holds.waiting or holds.undecided or holds.stuck or holds.settled or self._archive.size)
 
-    @property
-    def _is_put_off(self) -> bool:
-        """Settling costs more than the save did, and a version is as safe in its file's row."""
-        return len(self.holds.waiting) <= HURRIED_FILES and self._budget.is_storm()
+    def _due_by(self, within_s: float) -> float:
+        """Settling costs more than the save did, and a version is as safe in its file's row. So members go first."""
+        if len(self.holds.waiting) > HURRIED_FILES:
+            return math.inf
+        return self._host.now() + within_s - PUT_OFF_S * self._budget.is_short()
 
     def _due(self, within_s: float) -> list[bytes]:
-        if self._is_put_off:
-            return list(self.holds.hurried)
-        until = math.inf if len(self.holds.waiting) > HURRIED_FILES else self._host.now() + within_s
+        until = self._due_by(within_s)
         due = takewhile(lambda index: self.holds.waiting[index] <= until, islice(self.holds.waiting, _BATCH_FILES))
         return list(self.holds.hurried | dict.fromkeys(due))
 
@@ -100,7 +101,7 @@ class Keeper:
         owners, had_bytes = dict[bytes, None](), self._store.free_bytes
         for index in self._due(_BATCH_S):
             is_hurried = index in self.holds.hurried
-            if not is_hurried and self._is_put_off:
+            if not is_hurried and self._budget.is_short() and self.holds.waiting[index] > self._due_by(_BATCH_S):
                 continue
             self.holds.hurried.pop(index, None)
             del self.holds.waiting[index]
