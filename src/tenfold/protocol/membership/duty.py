@@ -371,14 +371,15 @@ class Duty:
             case Next.RENEW:
                 return self._renew_tenure()
             case Next.POLL_AND_RENEW:
-                return self._do(self._look(), partial(self._if_sound, self._renew_tenure))
+                return self._do(self._look(), partial(self._if_sound, self._renew_tenure, costs_a_vote=True))
             case Next.POLL_AND_HAND_OVER:
                 return self._do(
                     self._look(), partial(self._if_sound, partial(self._renew_council, self._seat.generation))
                 )
 
-    def _if_sound(self, then: Stage) -> Task | Rest:
-        return then() if self._renewal.is_sound(self._answers, self._now) else self._finish(math.inf, is_watching=True)
+    def _if_sound(self, then: Stage, *, costs_a_vote: bool = False) -> Task | Rest:
+        is_sound = self._renewal.is_sound(self._answers, self._now, is_wary=costs_a_vote and self._conditions.was_late)
+        return then() if is_sound else self._finish(math.inf, is_watching=True)
 
     def _renew_tenure(self) -> Task:
         self._renewal.take_turn()

@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file.reading import WRITE_QUORUM
-from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.seating import Answers, Seating
+from tenfold.protocol.membership.seating import LATE_RENEWAL_S, Answers, Seating
 from tenfold.protocol.membership.silence import LATE_S, Silence
+from tenfold.protocol.wire.group_messages import Seen
 
 TURN_S = 3.0
 """How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
@@ -23,6 +23,8 @@ PACE_S = 1.0
 """Each slot begins this long after the one before."""
 GROUP_S = 4.0
 """A revocation renews nearly every group. They begin in turn, so that a server has about this long for each."""
+_LATE_VOTES = WRITE_QUORUM + 2
+"""Late servers begin a turn only with so many. It may take minutes, and with seven any slow holder stops saves."""
 
 
 def delay_s(group: Group, servers: int) -> float:
@@ -104,13 +106,21 @@ class Renewal:
                 self._passed_over.add(slot)
         return False
 
-    def is_sound(self, answers: Answers, now: float) -> bool:
-        """A turn whose last step has failed looks finished in the view, but its holder has to catch up again."""
+    def is_sound(self, answers: Answers, now: float, *, is_wary: bool) -> bool:
+        """A turn whose last step has failed looks finished in the view. A holder that has only bid feels a witness."""
         seat = self._seat
         lately = (answers.get(seat.holders[slot]) for slot in seat.turns(now))
         if any(seen and not (seen.witness or seen.debt) for seen in lately):
             return False
-        witnesses = sum(seen.witness for seen in quorum.holders_among(seat.view, answers).values())
+        view, settled = seat.view, dict[int, Seen]()
+        for slot, holder in enumerate(view.holders):
+            if holder.server in answers and view.bids[slot].tenure.rank == holder.rank:
+                settled[slot] = answers[holder.server]
+        witnesses = sum(seen.witness and seen.kept == slot for slot, seen in settled.items())
+        debtors = sum(bool(seen.debt and not seen.witness) for seen in settled.values())
+        can_wait = now < self._begins_at + LATE_RENEWAL_S and not seat.has_missed_turn(now)
+        if is_wary and can_wait and witnesses + debtors < _LATE_VOTES:
+            return False
         return seat.witness and witnesses >= WRITE_QUORUM and seat.could_publish(answers)
 
     def take_turn(self) -> None:

@@ -14,8 +14,8 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.actions import Send
 from tenfold.protocol.membership.letdowns import Letdowns
-from tenfold.protocol.membership.seating import Answers, Conditions, Seating
-from tenfold.protocol.membership.silence import PUT_OFF_S, Silence
+from tenfold.protocol.membership.seating import LATE_RENEWAL_S, Answers, Conditions, Seating
+from tenfold.protocol.membership.silence import PUT_OFF_S
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.group_messages import Invite, Reopen, Seen
 
@@ -98,7 +98,7 @@ class Replacer:
         if now < seat.hurried_until or conditions.finds_successors or now >= min(self._poll_at, due_at):
             return Leisure(0.0)
         silent = [slot for slot, key in enumerate(seat.holders) if not silence.is_lively(key)]
-        vacant, rest_s = self._given_up_on(silent, silence, now, hurried=False)
+        vacant, rest_s = self._given_up_on(silent, conditions, now, hurried=False)
         covered = {change.slot for change in self._invited if change.urgent}
         troubled = not covered.issuperset(vacant) or len(set(seat.holders)) < TOTAL_SHARES
         self._vacant_since = (self._vacant_since or now) if troubled or vacant else None
@@ -228,7 +228,7 @@ class Replacer:
         able = {key for key, seen in answers.items() if seen.informed or not silence.is_absent(key)}
         able |= {key for key in conditions.slow if not (silence.is_absent(key) or key in self._given_up)}
         silent = [slot for slot, key in enumerate(servers) if key not in able]
-        vacant, rest_s = self._given_up_on(silent, silence, now, hurried=hurried)
+        vacant, rest_s = self._given_up_on(silent, conditions, now, hurried=hurried)
         gone = (servers[slot] for slot in vacant)
         self._given_up = [key for key in gone if silence.is_absent(key) or key in self._given_up]
         for slot, key in enumerate(servers):
@@ -237,10 +237,10 @@ class Replacer:
         return sorted(vacant), min(rest_s, REPLACER_S)
 
     def _given_up_on(
-        self, silent: list[int], silence: Silence, now: float, *, hurried: bool
+        self, silent: list[int], conditions: Conditions, now: float, *, hurried: bool
     ) -> tuple[list[int], float]:
         """The slots whose holders have had their time to answer or to renew, and when the next will have."""
-        grace_s = succession.grace_s(len(silent))
+        grace_s, silence = succession.grace_s(len(silent)), conditions.silence
         vacant, rest_s = [], HOLDER_S
         for slot in silent:
             key = self._seat.holders[slot]
@@ -257,4 +257,6 @@ class Replacer:
         if not grace_s and any(key not in silence.barred and silence.quiet_s(key) < _TOGETHER_S for key in lost):
             vacant = list(silent)
         unrenewed, left_s = self._seat.unrenewed(now)
+        if conditions.was_late and left_s <= 0:  # Most are stand-ins in debt, whose successors would start over.
+            left_s = min(left_s + LATE_RENEWAL_S, REPLACER_S)
         return (vacant, min(rest_s, left_s)) if left_s > 0 else (sorted({*vacant, *unrenewed}), rest_s)

@@ -24,6 +24,8 @@ RENEWAL_S = 90.0
 """Once seven slots have been renewed, the others' holders get this long. Their turns come within a third of it."""
 SLOW_TURN_S = 30.0
 """The longest that others wait for a holder which has begun to renew its slot. It may be a liar that never ends."""
+LATE_RENEWAL_S = 600.0
+"""The longest that late servers put off what would cost a renewing group its spare votes. Revoked keys gain that."""
 _NO_DEBT = {"debt": None, "owed": Lineage(), "had_kept": False}
 
 
@@ -56,6 +58,8 @@ class Conditions(NamedTuple):
     """The disk has hung."""
     is_late: bool = False
     """Requests are queueing, here or at most of its fellows."""
+    was_late: bool = False
+    """That has been so within the last half minute."""
     grace_s: float = 0.0
     """How much longer than usual an answer may take because of that."""
     has_wide_outage: bool = False
@@ -111,6 +115,8 @@ class Seating:
         self.debt_due_at = now + succession.GRACE_S
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
+        self.ready_for: Term | None = None
+        """The term for which it has caught up last. To publish that it holds the slot may take several tries."""
         self.moved_at = -math.inf
         """When a slot last changed hands, or its holder began a new tenure."""
         self.era_began_at = -math.inf
@@ -358,7 +364,7 @@ class Seating:
         kept, memory = (NO_SLOT, Memory.NOTHING) if forgotten else (self.kept, min(self.memory, Memory.UNPROVEN))
         if (kept, memory) != (self.kept, self.memory):
             self._store(kept=kept, memory=memory, **(_NO_DEBT if forgotten else {}))
-        self.informed, self.polled_in = False, -1
+        self.informed, self.polled_in, self.ready_for = False, -1, None
         self.restate()
 
     def restate(self) -> None:

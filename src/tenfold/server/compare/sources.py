@@ -45,14 +45,15 @@ class Sources:
         started_at = now()
         future: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
         link = self._contacts.link(key)
-        link.send(request, lambda reply: None if future.done() else future.set_result(reply), reply_bytes=reply_bytes)
+        asked = link.send(request, future.set_result, reply_bytes=reply_bytes)
         self._waiting[key] += 1
         ahead = self._waiting[key]
         try:
             while not future.done() and key in self.remaining:
                 await asyncio.wait([future], timeout=SILENT_S / 4)
-                silent_s = now() - max(started_at, self._heard_at[key]) - (grace_s := self._contacts.grace_s)
-                if now() - started_at > TIMEOUT_S + grace_s or (silent_s > SILENT_S and self.can_spare([key])):
+                owed_at = max(started_at, link.owed_since(asked))  # It may wait here first, behind repair's requests.
+                silent_s = now() - max(owed_at, self._heard_at[key]) - (grace_s := self._contacts.grace_s)
+                if now() - owed_at > TIMEOUT_S + grace_s or (silent_s > SILENT_S and self.can_spare([key])):
                     break
         finally:
             self._waiting[key] -= 1
