@@ -151,6 +151,7 @@ The sections below list every entry.
 - [Stand-ins that adopt nothing, and holders that return at once](unpaid-debts.md)
 - [Taking no slowness for failure](slowness-is-not-failure.md)
 - [A revocation on busy servers](renewing-on-busy-servers.md)
+- [Votes and processor time after a revocation](votes-while-renewing.md)
 
 ## Repair
 

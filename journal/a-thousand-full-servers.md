@@ -119,4 +119,4 @@ At `e4a5d3cb`, on machines with other processors, and with a new roster, so othe
 - **The storm** began two minutes after the cut's checks, and its calm was not yet calm. The busiest file lost four holders, which was not so in the first run, and confirmed 0.5% of its saves until the end. That alone is 59,000 of the 192,000 failures.
   But six more of the ten busiest, which had lost only one or two holders, were also failing after the revocation.
 - **A wrong guess, or half of one.** The fall of witnesses after a revocation had been traced, in the simulator, to slow holders being replaced along with a revoked one. That was mended, and the fall stayed the same. But a stand-in votes file by file for two minutes before it counts as a witness or logs a join, so neither count shows that votes were lost.
-- **What stands in the way.** The few joins were the first suspect. But the simulator shows the busiest file's stall with [a cause in its writer](bugs/joins-starve-on-full-servers.md), before and after these changes alike, which has since been fixed. Late servers alone give failures like those after the revocation. And history's repair took 4.5 of 21 cores throughout the storm, twice its part in the calm, while saves failed.
+- **What stands in the way.** The few joins were the first suspect. But the simulator shows the busiest file's stall with [a cause in its writer](bugs/joins-starve-on-full-servers.md), before and after these changes alike, which has since been fixed. Late servers alone give failures like those after the revocation. And history's repair took 4.5 of 21 cores throughout the storm, twice its part in the calm, while saves failed. [A later entry](votes-while-renewing.md) shows that this was no repair, and that votes were lost after all.

@@ -1,0 +1,59 @@
+# Votes and processor time after a revocation
+
+On [1,000 full servers](a-thousand-full-servers.md), more and more saves failed after a revocation, and history took a fifth of the processor throughout.
+
+## What the recorded run showed
+
+The counts are of the 102 servers that were profiled, which held about 985 slots. The new roster came at about second 240.
+
+| From second | 220 | 280 | 310 | 340 | 370 | 400 |
+|---|---|---|---|---|---|---|
+| Slots with a witness | 863 | 821 | 786 | 744 | 688 | 630 |
+| Failed saves to files below the 1,000 busiest | 0.3% | 0.7% | 1.4% | 4% | 13% | 26% |
+
+**So votes were lost.** We had put the fall down to new stand-ins, which vote without being witnesses. But each of those asks for the heads of every file in use, and `GetHeads` stayed at 135 a second.
+Only 7% of the groups had finished renewing. Receipts for bids were signed three times as often at the end as at first, while endorsements fell. That fits holders that bid to renew their slots, and then kept failing to finish.
+Not every failure was for want of votes: [devices held themselves back](bugs/joins-starve-on-full-servers.md) in the same minutes.
+
+**"History's repair" was no repair.** `undo.opened` is also called by settling, which moves a file's replaced versions to the shelf a minute after a save. The calm had seemed cheaper only because it ended before the first files fell due.
+Settling did yield to a storm, but only for the first minute, and these servers were late for six.
+
+## The changes
+
+Each figure is from a test that fails without its change, in `simulation/test_renewal_when_late.py` or `test_wide_outages.py`.
+
+| What happened | Now | Before | After |
+|---|---|---|---|
+| A holder that has bid still calls itself a witness, and the next holder counted it. So a stalled turn held the others up for only 30 s | A slot with an open bid does not count | 1 vote left after five minutes in which no turn ends | 6 |
+| Seven witnesses were enough to begin a turn, which leaves six | Late servers need nine votes, stand-ins' included | 3 votes left after four minutes, or 6 with the first change | 8, and saves go on |
+| A slot that was not renewed 90 s after seven others went to a stand-in. Most belong to stand-ins that are still adopting, which takes a late server 400 s, so that work began again | Late servers wait | Replaced within ten minutes | Only after them |
+| If the last step of a turn failed, the holder compared all 22,000 files before it voted again | It only repeats that step | Every such holder compares | None |
+| A source was dropped after 2 to 15 s, even if the question was still waiting here behind repair's | Its time runs from when the question leaves | Dropped | Answers |
+| Settling resumed after a minute of lateness | It waits while the server is late, unless 2,048 files are waiting or something needs the room | After 80 s | After 11 minutes |
+
+Repeating the last step is safe because it is the same as a slow last step: the holder has caught up under this very bid, and has seen that none is higher.
+
+## On real processes
+
+`python -m bench.scale run revocation --shares 20000 --load 0.015 --server-cores 3`, with [a patch](patches/small-groups-cost-as-full.patch) that delays replies by 90 ms and makes adopting a group cost as much credit as a full one.
+Without that patch, on six cores, every group was back to ten votes within two minutes. Each column is one run, with all the changes or none. Other work shared the cores, and there was more of it in the first run.
+
+| | Before | After |
+|---|---|---|
+| Saves that failed in each 30 s after the revocation | 0, 11, 141, 69, 20 | None |
+| Their median, s | 1.4, 7.7, 17, 20, 16 | 1.0, 1.9, 1.5, 0.7, 0.6 |
+| History's cores, of three | 0.72 | 0.38 |
+
+Turns were slow there, but they ended, and few overlapped. So most of this gain is probably settling's.
+
+## The price
+
+- Each wait ends after ten minutes, since some servers are always late. A revoked key can keep its power over an overloaded group for that much longer, and twice that if a holder also fails to renew. The council's hand-over does not wait for nine votes.
+- A replaced version stays in its file's row for as long, where it is not yet [closed](../docs/history.md#who-can-read-it) on the disk. What it costs under the ceiling is an estimate until then.
+
+## Wrong guesses, and what is left
+
+- **Why the turns did not end on 1,000 servers is not known.** Neither the simulator nor 30 starved servers show it. The changes limit the harm whatever the cause. A profiled run now records, for each slot without a vote, where its holder waits, and counts each setback.
+- On the most starved machines a write waited up to a minute for the disk, and a turn waits for the same sync. In the small run, one holder waited over 30 s there.
+- Settling is no cheaper. It has no hot spot: `opened`, the largest part, is an eighth. A file whose only held copy is the anchor could wait ten minutes in the calm too. That was not tried.
+- The sorted cards did not slow the filling of the second run. Putting in all of a full server's takes 1.9 s, or 7 s of a machine's 670.
