@@ -6,6 +6,7 @@ import random
 import pytest
 
 from tenfold.base.waiting import together
+from tenfold.peers.gathering import FetchError
 from tests.simulation.world import simulated
 
 
@@ -96,3 +97,17 @@ async def test_replies_whose_packets_overtake_each_other_do_not_close_the_window
 
     assert await device.run(read_places()) == [content[at : at + 200] for at in places]
     assert window.size_bytes >= first_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=FetchError, reason="replies that come after losing their room shrink no window")
+@simulated(packets=True)
+async def test_many_small_reads_at_once_end_well_on_a_quarter_of_a_megabit(world):
+    ([file], [content]), device = await saved(world, 1, 2_000_000), world.device()
+    device.set_line(0.25, 20)
+    places = range(0, 150 * 3 * 4096, 3 * 4096)
+
+    async def read_places():
+        async with (await device.grid.open(str(file.cap))).snapshot() as snapshot:
+            return await together((snapshot.read(at, 8000) for at in places), 64)
+
+    assert await device.run(read_places()) == [content[at : at + 8000] for at in places]
