@@ -120,3 +120,10 @@ At `e4a5d3cb`, on machines with other processors, and with a new roster, so othe
   But six more of the ten busiest, which had lost only one or two holders, were also failing after the revocation.
 - **A wrong guess, or half of one.** The fall of witnesses after a revocation had been traced, in the simulator, to slow holders being replaced along with a revoked one. That was mended, and the fall stayed the same. But a stand-in votes file by file for two minutes before it counts as a witness or logs a join, so neither count shows that votes were lost.
 - **What stands in the way.** The few joins were the first suspect. But the simulator shows the busiest file's stall with [a cause in its writer](bugs/joins-starve-on-full-servers.md), before and after these changes alike, which has since been fixed. Late servers alone give failures like those after the revocation. And history's repair took 4.5 of 21 cores throughout the storm, twice its part in the calm, while saves failed. [A later entry](votes-while-renewing.md) shows that this was no repair, and that votes were lost after all.
+
+## The third question
+
+Since the second run, five causes have been found and mended on a small scale. Devices took late servers for a full line, and kept only two calls under way behind them. Renewals piled up and cost votes.
+Settling yielded for only a minute, and every comparison of history recomputed the digests of waiting files.
+But on 30 starved servers renewals were slow and always ended, whereas on 1,000 they stalled, and no run on one machine has shown why.
+**Do the votes now stay after a revocation, and do saves stop failing? If not, where does each slot without a vote wait?** It needs the same machines and scenarios, with a pause before the storm so that its calm is calm.
