@@ -40,6 +40,13 @@ It found one fault: a person who lost an inner share with the outer one stayed l
 A test in the browser found a leak that the model had missed, since it killed each removal only once. A share that had lost its last person also lost its row's mark `given` with its first fresh key. A second attempt that failed
 then moved it without telling the list, and a third took the share for ended and reported success. Shares are now matched by the list itself, and the model kills a removal any number of times.
 
+### Five colleagues and a browser
+
+Seven members each ran the app with a synced folder, on ten real servers. The owner shared a directory with six of them in Chromium, and removed one there. The other five appended a line every 1.5 s throughout, and now and then added a file.
+In six runs of six, all six remaining folders ended with every line and no conflict copy, and said "All is saved". The sixth colleague got no later file, her later edit reached nobody, and the two caps that she had kept opened nothing.
+
+A run took 34 to 42 s at a load of about 40 on 32 cores, and 214 s at 370. That is too near a test's limit, so it is kept as [a patch](patches/five-colleagues-in-a-browser.patch). The suite has five colleagues without a browser, and two with one.
+
 ## Bytes on a home line
 
 Ten shares are 3.6 times the data, and a large save avoids that by [stripes](../docs/design.md#large-saves). Those were tuned for the time of one save: short files go directly, and so does whatever an idle line has room for.
