@@ -33,3 +33,30 @@ We then listed which modules run any function during `tenfold write home:d/f`. O
 Moving all of those into functions would gain a tenth of the command, and hide what each module depends on. It was not done.
 
 One trap: with `PYTHONDONTWRITEBYTECODE` set, each edited module is compiled at every start, and looks like a heavy import of 10 ms.
+
+## Built and counted
+
+Each option was then built, or stubbed where the table says so, and counted alone. The figures are millions of instructions of `tenfold write home:d/f FILE --offset 0` on ten local servers,
+under `valgrind --tool=cachegrind --cache-sim=no` with `PYTHONHASHSEED=0`. They leave out the kernel, and repeat to about 0.1%.
+
+The command took 890, at `0a2c6e53`. Python alone takes 32, and 329 with the libraries that the command needs. The target is about 530.
+By processor time, a third goes to finding, reading and unmarshalling about 550 modules, a quarter to running Tenfold's (1,150 classes are made in all), a fifth to running the libraries', and 13% to the save.
+Building the parser takes 0.3%, and the process already ends without teardown.
+
+| Change | Gain | Verdict |
+|---|---|---|
+| Ten plain dataclasses become msgspec structs, which compile no methods | 21, 2.4% | Kept. The other ten are public or use what structs lack, such as `compare=False` |
+| A decoder of messages is built at its first use. A device decodes no request | 10, 1.1% | Kept |
+| No `tempfile` and `shutil`, which bring `bz2` and `lzma` | 7, 0.7% | Kept. Two imports had crept back, so `tests/members/test_command_start.py` now pins the list |
+| `File`, `Directory`, `GridPath` and the trash import each operation where it begins: 46 modules fewer | 47, 5.5% | [Not kept](patches/import-operations-where-they-begin.patch); see below |
+| Only the part of that in `cli/files.py` | 1, 0.2% | Too little |
+| Make X25519 keys without loading the 14 modules of cryptography's `backend` (a stub) | 16, 1.8% | It needs a private interface of a library whose version has no upper bound |
+| Compile Tenfold's patterns at their first use (a stub) | 12, 1.4% | It is spread over a dozen files |
+| No `statistics` (a stub) | 6, 0.7% | It would replace a library's functions with our own |
+
+The three that were kept leave 853. All of the table together would leave about 770, so no plain change reaches the target.
+
+The largest option needs about 50 imports inside functions. They include the code that frees files and expires the trash, which a synced folder or a mount would first load hours after it started.
+After an upgrade in place, that would be another release's code. Limited to what a user asks for by name, it saves only 22 modules.
+
+One failed step: moving `import shutil` to the top of the function that uses it gained nothing, because that function runs in every process.

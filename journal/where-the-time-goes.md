@@ -155,8 +155,21 @@ Saves were again faster than 0.7.0's on every seed, but slower than the 196 / 39
 That points to the seeds or the host, and not to the code. The two builds of 0.8.0 were not run on one seed, so a small loss is not ruled out.
 
 - Four targets that the earlier runs met when pooled are missed here: a save's p99, the share over 350 ms, a new device's first save and a read's p99.
-- The new devices' p99 is one save of 661 ms among 55. Its cause was not looked for.
+- The new devices' p99 is one save of 661 ms among 55. [The simulator shows no loss](#a-new-devices-first-save-in-the-simulator).
 - Seed 9302's median of 2.66 floors owes much to its floor, which was 88 ms against 72 in the run before.
 - The whole machine used 1.01, 1.07 and 1.07 times as much processor time as with 0.7.0.
 
 Of 0.8.0's slowest 1%, by seed, 53, 64 and 47% had to claim, 17, 17 and 14% met a rival, and 8, 6 and 17% queued. With 0.7.0, 39, 19 and 39% met a rival.
+
+## A new device's first save in the simulator
+
+Its p99 in the field was 3.68 floors at `318b2008` and 5.17 later, on other seeds. To tell a loss from chance, both builds ran the same 300 first saves in the simulator:
+`day` of `bench/rounds.py` with packets, 30 servers of which one hung, 0.5% loss, and seeds 1 to 5. Each save was of up to 8 kB, by a new device, to a file of 128 KiB of its own.
+
+| Build | Median, ms | p90 | p99 | Slowest | Saves with three rounds |
+|---|---|---|---|---|---|
+| `318b2008` | 301 | 368 | 471 | 703 | All |
+| 0.8.0, shortly after `0a2c6e53` | 299 | 342 | 496 | 609 | All |
+
+Both sent the same messages, but for 2% more polls in the later build. The waits fall into two groups, near 195 and 320 ms, and in those that were traced all three rounds were about equally long. That fits a seventh holder that is near in one group and 100 ms away in the other.
+The earlier build also had two saves of 650 ms or more, so one in 55 is no sign of a loss. The simulator has no processor time and no shingled disks, and says nothing of those.
