@@ -60,3 +60,15 @@ The largest option needs about 50 imports inside functions. They include the cod
 After an upgrade in place, that would be another release's code. Limited to what a user asks for by name, it saves only 22 modules.
 
 One failed step: moving `import shutil` to the top of the function that uses it gained nothing, because that function runs in every process.
+
+## Timed
+
+`bench/commands.py --times 40` ran three builds in turn, three times, on four cores of a 32-core machine whose others were busy. So all are slower than the 250 ms above, and the first round was the most disturbed. Figures are ms, by round.
+
+| Build | `write`: median | Its p99 | `get`: median | The libraries alone | `write`, in times those |
+|---|---|---|---|---|---|
+| `0a2c6e53` | 521, 365, 360 | 729, 474, 461 | 483, 326, 335 | 147, 103, 104 | 3.53, 3.54, 3.47 |
+| `8b9f3485`, with the three changes | 388, 298, 315 | 455, 442, 494 | 377, 279, 311 | 114, 94, 98 | 3.40, 3.17, 3.22 |
+| That, with the patch | 385, 307, 341 | 583, 429, 411 | 332, 316, 319 | 111, 102, 103 | 3.46, 3.01, 3.32 |
+
+Against the libraries, `write` gained 4 to 10% and `get` 0 to 6%. The patch's gain is lost in the noise.
