@@ -62,3 +62,16 @@ def test_three_servers_that_answer_late_on_purpose_cannot_make_another_wait_long
     for number in range(9):
         delay.note(bytes([number]), 9.0 if number < 3 else 0.01, 0.0)
     assert delay.usual_s(1.0) == 0.01
+
+
+@simulated(converges=False)
+async def test_three_slow_holders_make_no_other_take_itself_for_late(world):
+    """Those with the highest keys send few beats of their own, so they have timed only a few fellows."""
+    slow, others = world.servers[:3], world.servers[3:]
+    await world.device().create(b"")
+    await asyncio.sleep(5)
+    for server in slow:
+        server.latency_s = 0.4
+    for _ in range(240):
+        await asyncio.sleep(0.5)
+        assert not any(server.server.membership.contacts.is_late for server in others)

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Container, Iterable, Mapping
-from statistics import median_low
 from typing import NamedTuple
 
 from tenfold.protocol.file.quorums import LIARS
@@ -40,7 +39,8 @@ class Delay:
     """How much later than at best other servers answer just now, because they are overloaded or this one is.
 
     Every wait after which a server is taken for absent grows by twice this much. Otherwise slowness would start
-    replacements, whose work would slow the rest. It is the median over servers, so a few cannot move it.
+    replacements, whose work would slow the rest. It is the median over servers, and at most the fourth longest,
+    because one beat serves both ends, and a server may have timed hardly any but three liars.
     """
 
     def __init__(self) -> None:
@@ -59,6 +59,7 @@ class Delay:
     def usual_s(self, now: float) -> float:
         if now >= self._counted_at + _RECOUNT_S:
             self._samples = {key: sample for key, sample in self._samples.items() if now < sample[0] + _SAMPLE_S}
-            delays_s = [late_s for _, late_s in self._samples.values()]
-            self._median_s, self._counted_at = median_low(delays_s) if len(delays_s) > LIARS else 0.0, now
+            delays_s = sorted((late_s for _, late_s in self._samples.values()), reverse=True)
+            self._median_s = delays_s[max(len(delays_s) // 2, LIARS)] if len(delays_s) > LIARS else 0.0
+            self._counted_at = now
         return self._median_s
