@@ -191,3 +191,19 @@ def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_tak
     with connect_blocking(zoe.home) as own:
         assert known.isdisjoint(entry.cap for _, entry in own.path("home:").walk())
     zoe("restore", "home:papers/p0", "--at", midnight)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a path passes the link that rekey has kept")
+def test_a_restore_of_one_directory_puts_nothing_under_a_link_that_the_thief_has_made(household, tmp_path):
+    grid, zoe, _, laptop = household
+    overwrite(lambda *arguments: tenfold(*arguments, "--home", laptop), laptop, tmp_path)
+    with connect_blocking(laptop) as thief:
+        thief.thread.run(lambda: swap_a_directory_for_a_link(thief.twin))
+        known = str(thief.path("home:papers").entry().cap)
+
+    code = coop(grid, "rekey", "zoe").text
+    publish(grid)
+    assert b"'home:papers':" in zoe("rekey", code, "--unshare", code=4).stderr
+    zoe("restore", "home:papers", "--at", f"{datetime.now(UTC).date()}T00:00Z", code=None)
+    if grid.cli("get", f"{known}/p0", code=None).text == PAPERS["papers/p0"]:
+        pytest.fail("the restored file has the thief's key")
