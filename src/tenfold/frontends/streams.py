@@ -23,6 +23,9 @@ NEVER_CLOSED = "a tenfold:// file was never closed, so it was not saved"
 class Reader(Positioned):
     """Reads the version that was current when it was opened, whatever is saved later."""
 
+    buffer_bytes = 0
+    """Those of an `io` buffer on top. That splits a long read in two, which would look like the start of a scan."""
+
     def __init__(self, file: File, near: tuple[int, int] | None = None) -> None:
         self._stack = ExitStack()
         self._part = memoryview(b"")
@@ -48,7 +51,8 @@ class Reader(Positioned):
         if length is None:
             return self._snapshot.read(at)
         if not 0 <= at - self._part_at < len(self._part):
-            part = self._snapshot.thread.run(lambda: self._ahead.read(at, at + length, by_windows=True))
+            stop = at + length + (self.buffer_bytes if length > self.buffer_bytes else 0)
+            part = self._snapshot.thread.run(lambda: self._ahead.read(at, stop, by_windows=True))
             self._part, self._part_at = memoryview(part), at
         return self._part[at - self._part_at :][:length]
 

@@ -51,6 +51,7 @@ class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
 
 
 class _Raw(Reader):
+    buffer_bytes = READ_BUFFER_BYTES
     shown = False
     """Whether the program has seen anything of this version."""
 
