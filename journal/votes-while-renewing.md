@@ -46,6 +46,8 @@ Without that patch, on six cores, every group was back to ten votes within two m
 
 Turns were slow there, but they ended, and few overlapped. So most of this gain is probably settling's.
 
+That comparison is weak. On two quiet cores the old code failed no save, though its medians were 6 to 12 s and history took over a quarter of the processor. The new code's run there was cut off after 520 s, before it had read every file back, and so gave no figures. The old code's had taken 499 s.
+
 ## The price
 
 - Each wait ends after ten minutes, since some servers are always late. A revoked key can keep its power over an overloaded group for that much longer, and twice that if a holder also fails to renew. The council's hand-over does not wait for nine votes.
