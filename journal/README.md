@@ -177,6 +177,7 @@ The sections below list every entry.
 - [Refusing overload at the device](overload-at-the-device.md)
 - [A late server does first what somebody waits for](late-servers.md)
 - [A surge waits, and a flood is refused](surges-and-floods.md)
+- [Why a flood was served less than with 0.7.0](stalls-in-a-flood.md)
 - [No event costs work for each file of a group](work-for-each-file.md)
 
 ## The cooperative

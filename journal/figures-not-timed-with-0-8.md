@@ -11,7 +11,6 @@ Unless they say otherwise, rows are of one run, at commits shortly before 0.6.0.
 |---|---|---|---|
 | `ledgers`, easy | 100 devices append to one file once: the last ends after | 1 s | 0.71 s |
 | | The same without pause | 200 a second; p99 1 s | 296; 0.69 s |
-| | Servers with one core each take 400 partial writes a second, while one pauses and one restarts: p99 | 200 ms | **202 ms** |
 | `lines` | Small saves' p99 beside another device's large ones, easy | 1.5 times that alone | **325 ms**, and 112 alone |
 | | No packet gets through for 3 s | None fails; normal in 1 s | None; 1 s |
 | | A save of 128 KiB; of 1 MiB, easy. Seven shares take 172 and 1,097 ms | 210; 1,250 ms | **245; 1,429 ms** |
@@ -48,7 +47,6 @@ Ten servers of a [local grid](../docs/local-grid.md) and one device, on 32 cores
 | At 50 a second | `… --rate 50` | 3.5; 8 ms | **8.1; 19 ms** |
 | Upload; saving it whole again; download, in MB/s | `bulk.py` | 150; none; 550 | **107**; 218; **446** |
 | Eight devices append to one ledger | `rivals.py` | | 740 a second |
-| Durable writes a second on one server core | `one_server.py --size 64M --writes 5000` | 3,600 | **1,984** |
 
 In turn with [the first baseline](baseline.md), `3eaa5bd`, whose saves had one round, `saves.py --sizes 1M,128M --rate 0 --reads 0.3 --seconds 8` gives 5.5; 8.0 ms for a save, against 4.0; 6.4.
 A read takes 1.6; 2.5 ms, against 1.5; 2.4. Those are medians of three runs, in which the saves' medians were 4.8 to 5.9 and 3.8 to 4.1.

@@ -74,7 +74,7 @@ Three rounds on a 32-core machine, with both releases side by side, changing cor
 | Saves' p99, s | **4.7, 6.7, 2.7** | 4.8, 6.8, 2.3 |
 | Reads' median, ms | 317, 307, 255 | 394, 292, 181 |
 
-The drain is met in five runs of six. Less is served than with 0.7.0, and the cause has not been traced. More calls are refused, since a long queue let edits of one file join, and was served after the flood.
+The drain is met in five runs of six. Less is served than with 0.7.0, for [a cause that was traced later](stalls-in-a-flood.md). More calls are refused, since a long queue let edits of one file join, and was served after the flood.
 The benchmark measures capacity with four devices to a file, and the flood with twelve, which need more claims. So it overstates the capacity for both releases.
 Two cores are simply past their capacity in the doubled peak, and only less work for each request will help. Hard disks, 120 devices in one directory and one core's writes were not timed again.
 Ten one-core servers at 400 writes a second had a median of 165 ms and a p99 of 334 in one run, with no failure.
