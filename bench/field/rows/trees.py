@@ -160,6 +160,15 @@ def fsspec_up(tree):
 
 
 @way
+def fsspec_down(tree):
+    home, folder = tree.new_device(), tree.new_path()
+    get = f"import fsspec; fsspec.filesystem('tenfold', home='{home}').get('{tree.cap}/', '{folder}', recursive=True)"
+    cell, _ = tree.timed(tree.run, tree.made.python, "-c", get)
+    assert files_of(folder) == files_of(tree.source)
+    return cell
+
+
+@way
 def webdav_up(tree):
     return webdav.upload(tree.made, tree.source, "--create-empty-src-dirs")
 
