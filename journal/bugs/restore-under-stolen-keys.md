@@ -16,3 +16,23 @@ The command said so. But the documented next step, `restore home:`, then wrote t
 `rekey` leaves an alias alone that the thief has added again, since it might lie in a colleague's tree. There the list of the restored time shows that the directory was the member's own.
 
 **Test.** `tests/operations/test_restoring_after_theft.py` has the four ways, on real servers.
+
+## It came back through a link
+
+**Seen.** Once `rekey --unshare` kept writable links (64d80db0), a tree with one was no longer marked. A thief could move `home:papers` out and leave a link to it. `restore home:papers` then followed the link, and put the files back under the thief's keys with exit code 0.
+A test had asserted the refusal. e4710fa8 dropped that assertion as outdated, which was a wrong guess. A restore of all of `home:` was always right, since it replaces the link.
+
+| Option | Outcome |
+|---|---|
+| Fail the whole alias for one link, as before | The thief keeps every private file's caps |
+| Refuse every restore through a link | Ends restores inside linked shares |
+| Refuse a link unless it was the same link then | Also refuses a share that was linked or got fresh keys since, and misses a link of the member's own whose target the thief has moved out |
+| Replace the link without asking | For a path beneath an honest link, the rest of that directory would vanish from the tree |
+| Refuse a link to what has escaped from the tree | Chosen |
+
+**Cure.** `history/escapes.py` refuses a link that the restore would write through, if its name was a real one at that time or at a held midnight since. For a time before a theft, it also refuses any link to something of the member's own.
+This holds for `--version` too, but without a theft it misses a file's first version, which is older than its name, if the swap came before the next midnight.
+The message says to remove the link and restore again, which gives fresh keys.
+A colleague's linked directory is restored under the keys that it has. Only its owner can change those, and `rekey` says so.
+
+**Test.** The assertion is back. A further test there has the member's own link, a colleague's, and the advice. `tests/versions/test_by_name.py` has both kinds of restore, and honest links.

@@ -184,8 +184,9 @@ def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_tak
     left = f"home:{LINKS[spoil]}" if spoil in LINKS else "home"
     assert f"'{left}':" in zoe("rekey", code, "--unshare", code=4).stderr.decode()
     midnight = f"{datetime.now(UTC).date()}T00:00Z"
-    if spoil not in (spoil_the_top, *LINKS):
-        assert b"restore all of home:" in zoe("restore", "home:papers/p0", "--at", midnight, code=4).stderr
+    if spoil not in (spoil_the_top, link_to_a_colleagues_directory):
+        advice = b"remove the link" if spoil in LINKS else b"restore all of home:"
+        assert advice in zoe("restore", "home:papers/p0", "--at", midnight, code=4).stderr
     zoe("restore", "home:", "--at", midnight)
     assert copied(zoe, tmp_path / "back") == PAPERS
     with connect_blocking(zoe.home) as own:
@@ -193,9 +194,11 @@ def test_a_restore_uses_fresh_keys_if_the_thief_has_kept_the_caps_from_being_tak
     zoe("restore", "home:papers/p0", "--at", midnight)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a path passes the link that rekey has kept")
 def test_a_restore_of_one_directory_puts_nothing_under_a_link_that_the_thief_has_made(household, tmp_path):
     grid, zoe, _, laptop = household
+    zoe("ln", zoe("cap", "write", "home:papers").text, "home:shortcut")
+    zoe("ln", "accounts:", "home:team")
+    midnight = f"{datetime.now(UTC).date()}T00:00Z"
     overwrite(lambda *arguments: tenfold(*arguments, "--home", laptop), laptop, tmp_path)
     with connect_blocking(laptop) as thief:
         thief.thread.run(lambda: swap_a_directory_for_a_link(thief.twin))
@@ -204,6 +207,11 @@ def test_a_restore_of_one_directory_puts_nothing_under_a_link_that_the_thief_has
     code = coop(grid, "rekey", "zoe").text
     publish(grid)
     assert b"'home:papers':" in zoe("rekey", code, "--unshare", code=4).stderr
-    zoe("restore", "home:papers", "--at", f"{datetime.now(UTC).date()}T00:00Z", code=None)
-    if grid.cli("get", f"{known}/p0", code=None).text == PAPERS["papers/p0"]:
-        pytest.fail("the restored file has the thief's key")
+    for path in "home:papers", "home:shortcut", "home:shortcut/p0":
+        assert b"remove the link" in zoe("restore", path, "--at", midnight, code=4).stderr
+    zoe("restore", "home:team", "--at", midnight)
+    assert zoe("get", "accounts:a0").text == ACCOUNTS["accounts/a0"]
+    zoe("rm", "-r", "home:papers")
+    zoe("restore", "home:papers", "--at", midnight)
+    assert zoe("get", "home:papers/p0").text == PAPERS["papers/p0"]
+    assert grid.cli("get", f"{known}/p0").text == "junk"

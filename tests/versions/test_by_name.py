@@ -92,6 +92,37 @@ async def test_a_private_files_version_is_not_saved_through_a_link_that_has_its_
     assert await theirs.read() == b"theirs" and await texts(path.parent) == {"f": b"f"}
 
 
+@pytest.mark.parametrize("swapped", ["papers", "papers/f"])
+@on_device()
+async def test_a_restore_does_not_pass_a_link_that_has_taken_a_real_names_place(world, grid, swapped):
+    top = await tree(grid, "home/papers/f", "outside/other")
+    root, outside = top / "home", top / "outside"
+    path, then = root / "papers/f", await moment(grid)
+    version = (await path.history())[0].version
+    await later(world, 1)
+    await (stolen := await path.file()).replace(b"junk")
+    await (root / swapped).rename(outside / "moved")
+    await (root / swapped).link(grid.path((await (outside / "moved").entry()).cap))
+    for restore in lambda: path.restore_to(then), lambda: path.restore_version(version):
+        with pytest.raises(RefusedError, match="remove the link"):
+            await restore()
+    await (root / swapped).remove(recursive=True)
+    await path.restore_to(then)
+    assert (await texts(root), await stolen.read()) == ({"papers/f": b"home/papers/f"}, b"junk")
+
+
+@pytest.mark.parametrize("is_newer", [False, True])
+@on_device()
+async def test_a_restore_passes_a_link_whose_name_was_never_a_real_one(world, grid, is_newer):
+    root, theirs = await tree(grid, "own"), await tree(grid, "ledger")
+    before = await moment(grid)
+    await (root / "team").link(theirs)
+    then = before if is_newer else await moment(grid)
+    await (await (theirs / "ledger").file()).replace(b"junk")
+    await (root / "team/ledger").restore_to(then)
+    assert await texts(theirs) == {"ledger": b"ledger"}
+
+
 @on_device()
 async def test_a_newer_shared_directory_is_not_filled(world, grid):
     root = await tree(grid, "work/project/salaries")
