@@ -4,7 +4,7 @@
 [Earlier work](small-files.md) had used 25 files to a directory. With four, directories cost more than files: a file is 24 kB, and a directory about 160 kB, in five saves. Each level also took a plan.
 
 `python -m bench.field trees --easy --servers 10` times each way in. But for [the quiet runs](#on-a-quiet-machine), every run here was on 32 cores at a load of 35 to 110, so trust the bytes more than the times.
-Its rows for fsspec and WebDAV have not been run, and it has none for the app.
+It has no row for the app.
 
 ## A new tree in one step
 
@@ -86,9 +86,65 @@ Tracking which of the mount's own changes outdate which answer looked fragile, s
 
 ## `trash list`
 
-It is unchanged, and took 40 s for these 5,000 directories. It must ask each one for its trash: [no mark above can be trusted](large-folders.md#usage-and-trash-list), and an index could miss a removal that today's answer has.
+It is unchanged, and **misses its target of 2 s**. It must ask each directory for its trash: [no mark above can be trusted](large-folders.md#usage-and-trash-list), and an index could miss a removal that today's answer has.
 
-**Tests.** `tests/members/test_planting.py`, `test_finding.py` and `test_known_headers.py`, `tests/sync/test_new_trees.py` and `tests/mount/test_stat_age.py`.
+A profile shows two questions for each directory, one for itself and one for its trash, each put to up to ten servers. The device's processor is the limit, at about 6 ms a directory, and no function takes over 11% of that.
+The two cannot be asked together: a removal enters the trash before its row is dropped, so the trash must be read second. [The patch](patches/trash-list-trials.patch) has two trials.
+
+| 5,000 directories, 10 removed files, a new device, servers 40 ms away; in turns, at a load of 9 to 26 | Seconds | Of the processor | kB sent a directory |
+|---|---|---|---|
+| **As it is** | 32, 32, 39 | 29, 29, 35 | 3.2 |
+| 128 directories at once, not 32 | 29, 32, 36 | 27, 30, 35 | 3.1 |
+| Ask only for the trashes that a directory's header marks | 18, 17, 24 | 16, 16, 22 | 1.6 |
+| Both | 16, 16, 25 | 15, 15, 22 | 1.6 |
+
+Every run listed the ten files. The guess that it waited for round trips was wrong, so more at once gains under 11%. The mark nearly halves it, but 0.4.0 and earlier wrote none, so the list would silently leave out their trashes. Neither was taken.
+Even then each directory is read, as for a first `find`. Two seconds would need a request that asks about many files, or a record of removals that every writer must keep. Both change the protocol or the format.
+
+## fsspec, WebDAV and the app
+
+Each way moved 600 files, in 150 directories (deep) or 2 (flat), and what came back was compared. WebDAV's client was rclone with its defaults.
+To count round trips in turn, all replies were held back until the device fell idle, and then released together. That run gave the requests too. A first count, of the longest chain of replies and later requests, was up to 67 times too high, since replies arrive while a batch is still being sent.
+Bytes and seconds are from one run of `python -m bench.field trees cp-up cp-down fsspec-up fsspec-down webdav-up --files 600 --easy --servers 10 --seed 8301`, at a load of about 45.
+
+| Deep; flat | Requests a file | Round trips in turn | kB a file, sent + received | Seconds |
+|---|---|---|---|---|
+| `cp -r` up | 24; 18 | 78; 41 | 34 + 6; 27 + 4 | 14; 8.5 |
+| fsspec's `put` | 76; 25 | 101; 60 | 61 + 27; 30 + 10 | 28; 11 |
+| WebDAV up | 254; 129 | 1,705; 1,371 | 130; 95, sent | 105; 91 |
+| `cp -r` down | 14; 14 | 38; 24 | 4 + 28; 3 + 22 | 6.9; 4.7 |
+| fsspec's `get`, before | 76; 29 | 542; 118 | | |
+| fsspec's `get`, **now** | 62; 32 | 140; 103 | 16 + 45; 7 + 27 | 22; 8.5 |
+| WebDAV down | 94; 49 | 609; 629 | | |
+| `ls -r` | 2.5; 0.1 | 12; 4 | | |
+| fsspec's `find`, before | 29; 9 | 443; 26 | | |
+| fsspec's `find`, **now** | 18; 9 | 51; 23 | | |
+| WebDAV, `lsf -R` | 28; 14 | 70; 41 | | |
+
+**fsspec's `find` was the plain gap.** fsspec's own waits for one directory after another, and `get`, `glob` and `du` begin with it. Ours now reads 16 of a level at once, which also share their lookups. It still asks each file its size.
+
+`get` then looks up each file's whole path, 16 at a time. [With 160 at a time](patches/fsspec-gets-more-at-once.patch), of which 16 may be large, it took 32 and 17 requests a file, and 70 and 43 round trips.
+On another deep tree, in turns at a load of 28 to 113, `get` took 45, 49 and 58 s before, **35, 28 and 46 s** now, and 29, 23 and 44 s with the patch. The patch was too late to be tested for this release.
+`put` makes directories one by one, where `cp -r` makes a new tree in one step. That was not tried.
+
+**WebDAV is the slowest, and has no plain cure.** rclone sends four files at a time, each with several HTTP requests, and each of those must look its path up afresh: 72% of a deep upload's requests are reads. A run with `--transfers 16` was cut off by the trial's own time limit.
+
+**The app** takes no trees, except by a synced folder. Replaying its page's requests, an upload costs 110 requests and 8 round trips, one file after another, and a download 40 and 2. A page of 48 files takes 5 round trips, and so does one nine levels down.
+
+## One column of a Parquet file
+
+Reading a column of 20 MB through fsspec had once fetched all 100 MB. Python's `BufferedReader` splits a long read into its whole blocks and a rest. After 256 KiB the rest looked like the start of a scan, so 2 MB or more were fetched ahead of every column chunk.
+Now the first part fetches one more block, which covers the rest. A real scan is still fetched ahead, from its next read on.
+
+| MB of content fetched, by rows in a group | 1,048,576 | 122,880 | 30,000 |
+|---|---|---|---|
+| One column of five: before; **now** | 26; **20.1** | 64; **20.2** | 20.3; **20.2** |
+| Two neighbours, 40 MB | 46; **40.1** | 84; **40.2** | 196; **40.4** |
+| All five, by a `ParquetFile` with no threads or `pre_buffer` | 127; 111 | 341; 105 | 180; 180 |
+
+The first two rows are of `pyarrow.parquet.read_table`. DuckDB fetched up to 211 MB, and now at most 0.4 MB more than pyarrow. The last row's worst case is unchanged, and its cause was not looked for.
+
+**Tests.** `tests/members/test_planting.py`, `test_finding.py`, `test_fsspec_costs.py` and `test_known_headers.py`, `tests/sync/test_new_trees.py` and `tests/mount/test_stat_age.py`.
 
 ## On a quiet machine
 
@@ -110,7 +166,7 @@ It is unchanged, and took 40 s for these 5,000 directories. It must ask each one
 | The same with `--stat-age 5` | | 1.4, 1.4, 1.5 |
 
 A folder's upload is twice as fast, and its download 1.3 to 1.5 times. The second pass and `cp -r` down have not changed. Without `--stat-age`, `git status` is 3% slower on every seed, for a reason that was not looked for.
-The targets for both rates, `git status` and `ls -l` are all still missed. `find` and `trash list` were not timed again. Since these runs, a new tree first looks for an interrupted step in its parent directory, and that has not been timed.
+The targets for both rates, `git status` and `ls -l` are all still missed. `find` and `trash list` were not timed there. Since these runs, a new tree first looks for an interrupted step in its parent directory, and that has not been timed.
 
 ## Details that the manual leaves out
 
