@@ -46,7 +46,34 @@ Without that patch, on six cores, every group was back to ten votes within two m
 
 Turns were slow there, but they ended, and few overlapped. So most of this gain is probably settling's.
 
-That comparison is weak. On two quiet cores the old code failed no save, though its medians were 6 to 12 s and history took over a quarter of the processor. The new code's run there was cut off after 520 s, before it had read every file back, and so gave no figures. The old code's had taken 499 s.
+That comparison is weak, and two cores did not confirm it.
+
+### On two cores
+
+In [separate runs](stalls-in-a-flood.md#a-revocation-on-two-cores) with that patch, the old code failed no save and the new code 4,961. Their rosters and hosts differed, so four builds then ran side by side, from one template, with `--server-cores 2`.
+**They neither show a regression nor exclude one.** Nothing was reverted.
+
+| Build | With the patch | Runs that ended in time, of three |
+|---|---|---|
+| Before these changes | Yes | 2 |
+| `2c7d3c4a`, which has them | No | 1 |
+| That without `6f8aab20` (eight calls under way behind late servers) | No | 0 |
+| That without these changes (`48f1f039`, `ac4a49de`) | No | 0 |
+
+The first round had eight runs at once, each with two cores for its devices, and 480 s. The second had four, with five cores and about 370 s, and its load stopped 90 s after the revocation. The 32 virtual cores waited for their host for 183 and 142 s in all. No run read its files back.
+
+| Failed saves | Storm | Return | Each 30 s after the revocation | Saves a second at the end, of 45 |
+|---|---|---|---|---|
+| Before, first round | 484 | 562 | 724, 475, 303, 180, 3 | 44 |
+| Before, second round | 18 | 181 | 860, 1,219, 968 | 4 |
+| `2c7d3c4a`, first round | 562 | 704 | 1,201, 1,283, 1,267, 1,290, 1,168 | 5 |
+
+- The old code collapses too: the build that had failed no save now failed 2,731 and 3,246. So the roster and the host can make a difference as large as the one in question.
+- In the only pair that ended, the old code recovered and the new did not. But by mistake only the old had the patch, which changes the pace of replies and of adoption.
+- `6f8aab20` was the first suspect, but the build that failed 4,961 saves did not have it.
+- Nine runs gave no figures, because the table is printed only after the last queued call has ended. A better trial would stop at the end of the load, and give every build the same patch.
+
+**Five files "with no shares" are no sign of a loss.** The count in `bench/scale/shares.py` stops waiting for a holder that has been silent for 1.5 s, and gives 0 if none has answered. It comes before the read-back, which found no wrong answer in the 1,500 files. That the five were timeouts is inferred from the code: their replies were not recorded.
 
 ## The price
 
