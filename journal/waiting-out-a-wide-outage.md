@@ -101,6 +101,27 @@ At 1.2 s a server that has measured its pace does not wait. Four seeds give 23 t
 
 It was not measured at the real size. On six cores, holders that need over 6 s to restart can now be replaced.
 
+## The shorter wait replaces holders that are returning
+
+On 1,000 full, busy servers, a cut of 36% for 10 s failed 62,000 saves, against 22,800 before the wait was shortened (15083179). Servers sent about 2.7 times as many polls. Those two runs alone do not show the cause.
+The check above had missed this, since most round trips in `bench.simulated_cut` are under 0.3 s. At 0.65 s the wait falls to 10 s, and at 1 s to nothing.
+
+So a copy of that script was run with one round trip for all servers, 48 files and four saves a second. 11 of 30 servers are off for 10 s, and start 0.3 s apart (0.8 s in the third row).
+Each cell gives one seed of today's code: first with that commit's source change reversed, then with it. Polls are counted for 40 s from the cut. The last two columns cover the 80 saves from 10 s after the return.
+
+| Round trip; cost of a request | Stand-ins, for 320 slots | Servers' polls | Saves over 5 s | Median save, s |
+|---|---|---|---|---|
+| 0.5 s; 15 ms | 0, 3 | 10,539; 12,461 | 12, 16 | 0.6, 0.8 |
+| 1 s; 3 ms | 0, 52 | 9,189; 27,350 | 0, 4 | 1.0, 1.0 |
+| 1 s; 8 ms | 2, 65 | 11,709; 34,928 | 2, 5 | 1.0, 1.5 |
+| 1 s; 15 ms | 0, 50 | 10,131; 27,913 | 9, 34 | 1.1, 3.9 |
+
+At 1 s the commit causes needless replacement and 2.8 to 3.0 times the polls, and busy servers recover later. **No save failed in any of these runs.**
+That the extra work starves restarts and so fails saves remains an inference: simulated servers share no processor, and the load was light.
+
+The bug is open, and `test_trickling_back.py` pins it: ten slots move, and none without the commit. Reversing the commit would break the promise of 30 s again.
+Nor was the old wait always enough. With other victims, one group replaced four holders within 2 s of their restart, with the commit or without.
+
 ## Wrong guesses
 
 - **Only those who poll need a census.** Servers that no alarm had reached became leaders once most were back, knew of no outage, and replaced the rest. Heartbeats now start a census too.

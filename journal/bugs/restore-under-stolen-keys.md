@@ -32,6 +32,7 @@ A test had asserted the refusal. e4710fa8 dropped that assertion as outdated, wh
 
 **Cure.** `history/escapes.py` refuses a link that the restore would write through, if its name was a real one at that time or at a held midnight since. For a time before a theft, it also refuses any link to something of the member's own.
 This holds for `--version` too, but without a theft it misses a file's first version, which is older than its name, if the swap came before the next midnight.
+That is an open leak, with an expected failure in `test_by_name.py`: a read cap opens no history, yet the readers of the link's target get that version. It needs a move that keeps the file's keys.
 The message says to remove the link and restore again, which gives fresh keys.
 A colleague's linked directory is restored under the keys that it has. Only its owner can change those, and `rekey` says so.
 

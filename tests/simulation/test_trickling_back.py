@@ -64,3 +64,26 @@ async def test_so_it_does_if_the_outage_also_slows_the_rest(world, latency_s, co
 @simulated(servers=0, group_bits=3, converges=False)
 async def test_so_it_does_if_each_request_takes_its_server_25_ms(world):
     assert await slowed_save_s(world, 0.01, 0.025) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a slow grid does not wait for its holders")
+@simulated(servers=0, group_bits=3, converges=False)
+async def test_holders_that_are_back_in_ten_seconds_keep_their_slots_on_a_slow_grid(world):
+    files = await saved_files(world, 0.001)
+    for server in world.servers:
+        server.latency_s = 2.5 * FAR_S
+    await asyncio.sleep(15)
+    holders, victims, stand_ins = [world.holders(file) for file in files], world.servers[:11], set()
+    for server in victims:
+        server.kill(power=True)
+    saves = asyncio.gather(*(file.write(0, b"later") for file in files))
+    for second in range(30):
+        if second == 10:
+            for server in victims:
+                server.start()
+        await asyncio.sleep(1)
+        for before, file in zip(holders, files, strict=True):
+            stand_ins |= {(*before, server) for server in world.holders(file) if server not in before}
+    await saves
+    if stand_ins:
+        pytest.fail(f"{len(stand_ins)} slots have moved")

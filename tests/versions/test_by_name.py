@@ -1,6 +1,7 @@
 """History is stored by file and asked for by name. These are the ways in which the two part."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -109,6 +110,23 @@ async def test_a_restore_does_not_pass_a_link_that_has_taken_a_real_names_place(
     await (root / swapped).remove(recursive=True)
     await path.restore_to(then)
     assert (await texts(root), await stolen.read()) == ({"papers/f": b"home/papers/f"}, b"junk")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a first version is older than its name")
+@on_device()
+async def test_a_first_version_is_not_restored_through_a_link_that_took_its_name_that_day(world, grid):
+    top = await tree(grid, "home/draft", "outside/other")
+    path, outside = top / "home/draft", top / "outside"
+    readers = grid.path((await outside.cap()).read_cap())
+    first = (await path.history())[0].version
+    await (await path.file()).replace(b"redacted")
+    await path.rename(outside / "moved")
+    await path.link(grid.path((await (outside / "moved").entry()).cap))
+    assert await contents(readers / "moved") == [b"redacted"]
+    with suppress(RefusedError):
+        await path.restore_version(first)
+    if (await texts(readers))["moved"] == b"home/draft":
+        pytest.fail("the readers of the other directory see the first version")
 
 
 @pytest.mark.parametrize("is_newer", [False, True])

@@ -237,6 +237,22 @@ async def test_an_unconfirmed_save_and_what_it_replaced_outlast_all_their_holder
     assert [await read_anew(world, file.cap) for file in files] == before
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one has the saved version only as an earlier one")
+@on_device(group_bits=0, converges=False)
+async def test_what_an_older_unconfirmed_save_replaced_stays_current_on_ten_new_holders(world, grid):
+    files = await with_unconfirmed_appends(world, grid)
+    await asyncio.sleep(600)
+    before = [await read_anew(world, file.cap) for file in files]
+    assert before == [[b"first", b"second", b"second!"]] * len(files)
+    saved = [(await world.servers[0].state(file.cap.index)).floor() for file in files]
+    await see_off(await replace_all(world, files[0]))
+    await asyncio.sleep(600)
+    shares = [len(await offers(world, *one)) for one in zip(files, saved, strict=True)]
+    assert [await read_anew(world, file.cap) for file in files] == before
+    if shares != [10] * len(files):
+        pytest.fail(f"the saved versions have {shares} shares")
+
+
 @on_device(group_bits=0)
 async def test_earlier_versions_are_read_from_former_holders_until_they_have_moved(world, grid):
     file, texts = await edited(world, grid)
