@@ -127,3 +127,48 @@ Since the second run, five causes have been found and mended on a small scale. D
 Settling yielded for only a minute, and every comparison of history recomputed the digests of waiting files.
 But on 30 starved servers renewals were slow and always ended, whereas on 1,000 they stalled, and no run on one machine has shown why.
 **Do the votes now stay after a revocation, and do saves stop failing? If not, where does each slot without a vote wait?** It needs the same machines and scenarios, with a pause before the storm so that its calm is calm.
+
+## The third run
+
+At `2018eff9`, with a new roster, and a fifth of the servers profiled. It held the machines for 51 minutes, or 334 core-hours. Filling took 470 to 900 s. The hosts withheld 12% of the servers' time at the peak, against 7% in the second run.
+The checker found no wrong answer in any of the four scenarios.
+
+**Saves did not stop failing, and the cut was far worse.** The storm was spoilt by a mistake, so the question about votes has only half an answer.
+
+| | Second run | Third |
+|---|---|---|
+| The peak: median / p99, ms | 282 / 1,457 | 330 / 2,438 |
+| The same for files below the 1,000 busiest | 276 / 788 | 317 / 1,020 |
+| Twice the peak | 837 / 10,765 | 773 / 21,960 |
+| Saves; reads refused at twice the peak | 8; 500 | 35; 3,805 |
+| The cut: saves that failed | 22,800 | 61,900 |
+| Saves confirmed in a second, 50 to 60 s after the return | 4,138 | 1,030 |
+
+Slower hosts explain some of the first four rows, and perhaps all. A loss through the devices' new patience with late servers is not ruled out.
+
+### The cut
+
+Half a minute after the cut, each profiled server that was up got nearly three times as many polls from other servers as in the second run. So groups seem to have been replacing holders that had already returned.
+The likely cause is `15083179`, which came between the two runs. To keep the promise that saves resume within 30 s, it [shortens the wait in a wide outage](waiting-out-a-wide-outage.md#the-wait-broke-the-promise-of-30-s) on a slow grid, down to nothing. The simulator shows the same needless replacements and polls, but no failed save.
+
+- **A wrong guess.** The first suspect was that devices now keep eight calls under way behind late servers, and not two. So the cut was repeated with two, and nothing else changed. That failed 103,700 saves.
+  It began only three minutes after the first cut's checks, so it does not prove that two is worse. But it is no cure.
+- **Not done: going back to the long wait.** It would trade a promise, which small slow grids keep today, for a cut that still failed 22,800 saves. A better rule would notice that the replacement cannot end in time either when every server is short of processor time. That has not been designed.
+
+### The storm, and the mistake
+
+A first storm was cancelled before its load began, to make room for the second cut. It left behind its copies of the disks that were to go back in time. On 23 of the 60 machines the next storm's script stopped at such a copy, just after it had paused that server. The script now removes them first.
+So 23 servers hung from before the load, only 72 of the 150 victims vanished, and no disk went back in time. Some revoked servers were still running. The grid also had the backlog of two cuts. The budget did not cover another try.
+
+| Phase | Save median, ms | Failed | Slots of profiled servers that could vote |
+|---|---|---|---|
+| Before the storm, with 23 servers hung | 552 | 4% | Nearly all |
+| The first 126 s | 728 to 820 | 7% | Nearly all |
+| Servers return, 42 s | 1,030 | 11% | 99% |
+| The revocation, 21 s | 980 | 16% | |
+| The next 189 s | 5,174 | 20% | 94%, of which 86 were witnesses |
+
+In all 14% of saves failed. Twenty files of 50,000 were unavailable at the end, against 4.9%. The two storms differ too much to credit the code with that.
+
+- **Where slots without a vote wait.** Two thirds were renewals that were gathering their certificate, and a fifth were publishing a view. The commonest setback was "too few endorsed it". So the next place to look is why late councillors do not endorse in time.
+- **Busy files fail first, and need no storm.** With only 23 servers hung, the 2nd to 10th busiest files waited 37 s at the median, while files below the 1,000 busiest had a p99 of 1.7 s. Over half of all failures still said that fewer than seven holders could answer, and most of the rest that the servers were overloaded.

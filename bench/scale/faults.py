@@ -53,6 +53,7 @@ class Faults:
         """Copy the disks that will later go back in time."""
         if any(phase.fault == "come_back" for phase in self._phases):
             for index in self._fated("old"):
+                shutil.rmtree(self._data[index].with_suffix(".old"), ignore_errors=True)  # From a cancelled run.
                 self._grid.signal([index], signal.SIGSTOP)
                 shutil.copytree(self._data[index], self._data[index].with_suffix(".old"))
                 self._grid.signal([index], signal.SIGCONT)
