@@ -31,3 +31,6 @@ sharing any directory above it for eight days.
 
 The patch's search, as a warning: `cap write` and `share add --write` name the files whose erased content the cap opens. That is no cure, so the issue stays open.
 It asks about every file of the tree, and `--force` skips it. The API, the app and a move into a share say nothing. `tests/versions/test_caps_after_erasing.py` has five ways to erase.
+
+The search does not enter a directory that was itself erased. On a local grid, a day after the files were made, `rm -r --final` of a subdirectory gave no warning, and another member read its file by the new cap and `get --at`.
+`rm -r` and `trash empty` gave none either. On 500 files, `cap write` took 2.0 to 3.6 s on a busy machine, and 0.5 to 0.7 s with `--force`.
