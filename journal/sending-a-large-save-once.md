@@ -52,6 +52,16 @@ Two more faults came out in a later attempt to break it, both in the simulator:
   Sending overdue shares on a busy line did not help the second case (145 s), since a stripe that had not left was never overdue. It is now, once 12 MiB have overtaken it. Asking it to get a thirtieth of the line gave 36 s, but blamed good coders at 0.15 Mbit/s.
 - **A late stripe replaced the part** that the device had meanwhile sent to its coder, which then refused the commit. The model's rule `no-replacing` was kept only for gathered shares.
 
+**Each save chose its coders without regard to the stripes of other saves.** A change in the servers' timing ([the usual delay](votes-while-renewing.md)) took the case of three coders at 50 kbit/s from 47 s to 52, over its test's limit of 48. The last stripe took 17 s to arrive, behind one of the longer save for the same coder. Another coder was given up although it was good, since it had got a stripe of each save.
+The choice now counts what other saves have yet to send to each coder. A save that is alone, or frugal, chooses as before. Seconds, simulated:
+
+| Seed | 0 (the test's) | 1 | 2 | 3 | 4 | 5 | 6 | 7 | Mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 51.7 | 43.0 | 40.4 | 44.7 | 48.0 | 49.6 | 46.4 | 46.8 | 46.3 |
+| After | 34.2 | 40.4 | 35.4 | 47.3 | 44.4 | 40.0 | 45.7 | 47.8 | 41.9 |
+
+Two seeds got worse, and are close to the limit. A coder's deadline still ignores the work that other saves have given it, so good coders are still given up at times.
+
 ## Result
 
 On a quiet machine, in three alternating runs, each with a new grid whose servers have yet to learn their lines:

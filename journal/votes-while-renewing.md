@@ -83,6 +83,7 @@ The first round had eight runs at once, each with two cores for its devices, and
 ## Wrong guesses, and what is left
 
 - The median delay was thought safe from three liars. But one beat serves both ends, so the servers with the highest keys had timed only four to six fellows. With three slow holders, three of the other seven put work off for 30 to 93% of five simulated minutes, and a renewal took up to 267 s instead of 117. The delay is now at most the fourth longest, and none does.
+  That shifted the timing in a test with three slow coders, and took it over its limit. The weakness was older, in [the choice of coders](sending-a-large-save-once.md) beside another save.
 - **Why the turns did not end on 1,000 servers is not known.** Neither the simulator nor 30 starved servers show it. The changes limit the harm whatever the cause. A profiled run now records, for each slot without a vote, where its holder waits, and counts each setback.
 - On the most starved machines a write waited up to a minute for the disk, and a turn waits for the same sync. In the small run, one holder waited over 30 s there.
 - Settling is no cheaper. It has no hot spot: `opened`, the largest part, is an eighth. A file whose only held copy is the anchor could wait ten minutes in the calm too. That was not tried.

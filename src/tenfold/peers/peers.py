@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
+from tenfold.net.channel import Request
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.peers import timing
@@ -42,6 +43,8 @@ class Peers:
         self.days = Days(host.wall_us)
         self.takings_back = 0
         """How many commands are taking caps back."""
+        self.stripes: dict[Request, Link] = {}
+        """The unanswered stripes of all this device's saves."""
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.admission = Admission(lambda: host.uplink.pace.line_bytes_s)

@@ -358,7 +358,7 @@ class Striper:
         busy = {passage.coder for passage in self._leaving if passage.unsent_bytes}
         takers = self._takers(part)
         able = [holder for holder in takers if holder not in busy and holder.protocol]
-        coder = min(able, key=lambda holder: holder.done_in_s(part.chunks) + _TRIPS * holder.link.least_s, default=None)
+        coder = min(able, key=lambda holder: holder.done_in_s(part.chunks) + self._lead_s(holder.link), default=None)
         if not coder or coder.done_in_s(part.chunks) > self._allowed_s(part):
             return False
         passage = _Passage(part, coder, len(takers) // 2 + 1, self._clock(), self._uplink.sent_bytes)
@@ -366,6 +366,12 @@ class Striper:
         coder.work.append(passage)
         self._leaving[passage] = asyncio.create_task(self._send_stripe(passage))
         return True
+
+    def _lead_s(self, link: Link) -> float:
+        """A stripe leaves only after those of other saves for the same coder, which get a part of the line."""
+        stripes = () if self._is_frugal else self._delivery.peers.stripes.items()
+        ahead_bytes = sum(stripe.length_of(stripe.unsent) for stripe, to in stripes if to is link)
+        return _TRIPS * link.least_s + _STREAMS * ahead_bytes / self._bytes_s
 
     def _use_line(self, waiting: list[_Want]) -> None:
         unplaced = [want for want in waiting if want.part not in self._passages]
@@ -417,7 +423,11 @@ class Striper:
         with suppress(OSError):  # Sending its shares then fails in the same way.
             replies: list[Message | None] = []
             passage.request = coder.link.send(await self._make(passage.part, coder.share), replies.append)
-            await passage.request.answered()
+            self._delivery.peers.stripes[passage.request] = coder.link
+            try:
+                await passage.request.answered()
+            finally:
+                del self._delivery.peers.stripes[passage.request]
             (reply,) = replies
         del self._leaving[passage]
         passage.request, passage.moved_at = None, self._clock()
