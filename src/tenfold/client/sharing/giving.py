@@ -170,11 +170,11 @@ class Giving:
                 await provide_log(self._grid, cap)
 
     async def _has_ended(self, share: Share) -> bool:
-        return not await living_cap(self._grid, share)
+        return not await living_cap(self._grid, share, self.book)
 
     async def _check_not_inside(self, book: People, top: Cap, name: str, path: GridPath) -> None:
         for share in book.shares:
-            cap = await living_cap(self._grid, share) if name in (*share.people, *share.stale) else None
+            cap = await living_cap(self._grid, share, self.book) if name in (*share.people, *share.stale) else None
             if cap and (way := await way_down(self._grid, top, cap)):
                 inner = "/".join(edge.entry.name for edge in reversed(way))
                 raise PathError(f"{name} does not have {path}, but has {inner!r} in it; remove them from that")

@@ -19,7 +19,7 @@ from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.sharing.records import Accepted, Grant, Granted, Record, accepted_of
+from tenfold.client.sharing.records import Accepted, Grant, Granted, People, Record, accepted_of
 from tenfold.errors import BadInputError, BygoneError, DeletedError, RefusedError, UnavailableError
 from tenfold.format.authors import UNKNOWN, credit_in
 from tenfold.format.caps import Cap, ReadCap, parse_cap
@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 MOST_SHARES = 1000
 """Of one grant. Whoever writes it could otherwise fill the member's list of aliases."""
+_MOST_MOVES = 4
+"""That one look at a share follows. Whoever writes its grant could otherwise keep the member looking."""
 _NAME_LETTERS = 60
 _NOT_IN_ALIAS = re.compile(r"[:/\\'\"]")
 
@@ -58,11 +60,26 @@ async def current_cap(session: Session, share: Granted) -> Cap:
     return share.cap
 
 
-async def living_cap(session: Session, share: Granted) -> Cap | None:
-    """None if it has been deleted or unshared. One that is out of reach may come back."""
-    with suppress(UnavailableError):
-        cap = await current_cap(session, share)
-        return None if await presence(session.file(cap)) is Presence.DELETED else cap
+async def living_cap(session: Session, share: Granted, source: Record[Grant] | Record[People]) -> Cap | None:
+    """None if it has been deleted or unshared. One that is out of reach may come back.
+
+    `share` was read from `source`. A fresh key gets there before the old file is closed, so "deleted" is believed only
+    if `source`, read afterwards, has no other caps for it.
+    """
+    for _ in range(_MOST_MOVES):
+        try:
+            for cap in filter(None, (share.cap, share.next)):
+                if await presence(session.file(cap)) is not Presence.DELETED:
+                    return cap
+        except UnavailableError:
+            return share.cap
+        try:
+            now = next((one for one in (await source.read()).shares if one.id == share.id), None)
+        except DeletedError:
+            return None
+        if not now or (now.cap, now.next) == (share.cap, share.next):
+            return None
+        share = now
     return share.cap
 
 
@@ -124,15 +141,22 @@ class Receiving:
         credit = check_credit(*credit_in(latest.header), cap.read_key, self._session.peers.groups.roster)
         return Offer(cap, str(credit or UNKNOWN), owner_of(latest.header.deed).key, grant.shares[:MOST_SHARES])
 
+    async def living_cap(self, grant: ReadCap, share: Granted) -> Cap | None:
+        return await living_cap(self._session, share, Record(self._session, grant, Grant))
+
     async def _receive(self, offer: Offer, known: list[str]) -> None:
         def note(accepted: Accepted) -> None:
             if (ids := accepted.grants.get(str(offer.cap))) is not None:
-                ids[:] = [share.id for share in offer.shares]
+                ids[:] = named
 
+        named: list[str] = []
         for share in offer.shares:
-            if share.id not in known and (cap := await living_cap(self._session, share)):
+            if share.id in known:
+                named.append(share.id)
+            elif cap := await self.living_cap(offer.cap, share):
                 await self._give_alias(offer, share, cap)
-        if known != [share.id for share in offer.shares]:
+                named.append(share.id)
+        if known != named:
             await self._accepted.change(note)
 
     async def _give_alias(self, offer: Offer, share: Granted, cap: Cap) -> None:
@@ -157,16 +181,20 @@ class Receiving:
 
     async def _has_ended(self, alias: Entry) -> bool:
         with suppress(DeletedError):
-            return not await living_cap(self._session, await self._share_of(alias))
+            return not await self.living_cap(_grant_of(alias), await self._share_of(alias))
         return True
 
     async def _share_of(self, alias: Entry) -> Granted:
         with suppress(DeletedError):
-            offer = await self.read(ReadCap(alias.grant[: ReadCap.body_bytes]))
+            offer = await self.read(_grant_of(alias))
             for share in offer.shares:
                 if offer.tag(share) == alias.grant:
                     return share
         raise NotSharedError(alias.name)
+
+
+def _grant_of(alias: Entry) -> ReadCap:
+    return ReadCap(alias.grant[: ReadCap.body_bytes])
 
 
 def _alias_for(name: str, number: int) -> str:

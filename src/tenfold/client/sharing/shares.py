@@ -146,7 +146,7 @@ class Shares:
             Received(alias, offer.owner, cap.directory, "write" if isinstance(cap, WriteCap) else "read")
             for offer in offers
             for share in offer.shares
-            if (alias := aliases.get(offer.tag(share))) and (cap := await living_cap(self._grid, share))
+            if (alias := aliases.get(offer.tag(share))) and (cap := await self._receiving.living_cap(offer.cap, share))
         ]
         return sorted(found)
 
@@ -160,7 +160,7 @@ class Shares:
 
     async def _locate(self, share: Share) -> tuple[Cap | None, GridPath | None]:
         """Its cap unless it has ended, and its path unless it is out of reach."""
-        if not (cap := await living_cap(self._grid, share)):
+        if not (cap := await living_cap(self._grid, share, self._giving.book)):
             return None, None
         try:
             if cap in (await (path := self._grid.path(share.path)).entry()).caps:
