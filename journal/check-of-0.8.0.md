@@ -1,9 +1,9 @@
 # Checking release 0.8.0 from outside
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got back while real servers and devices failed, and checked the records.
-The machine had 32 cores, and other work kept its load between 40 and 490.
+The machine had 32 cores, and other work kept its load between 10 and 490.
 
-**No record shows a loss or a wrong answer.** The check [found](#findings) one small bug, which is open, and that a full server refills slowly.
+**No record shows a loss. One wrong answer was [found](#findings), and is fixed:** a guest's list could omit a share. One small bug is open, a full server refills slowly, and two waits are unexplained.
 
 ## The runs
 
@@ -20,7 +20,14 @@ At the end all faults are healed, every file and earlier version is read, shares
 | Days | 13 | As churn. The first run had no churn, and at most three faults at once | Holds and links through 20 days, and devices whose clocks are wrong by up to 400 days |
 | Days with liars | 10 | As liars | Holds, and wrong clocks |
 
-A first pass made all seven runs on `14f09b14`, and repeated *full* and *days* on `eb9cfd37`, and *days* on `3b427d8f`. The release candidate has yet to be checked.
+| Pass | Commit | Seeds | Runs | Calls | Confirmed edits | Faults on servers | Devices killed or paused | Result |
+|---|---|---|---|---|---|---|---|---|
+| First | `14f09b14`; four more runs on `eb9cfd37` and `3b427d8f` | 111 to 134 | 11 | 43,726 | 9,587 | 511 | 260 | A name came back |
+| Candidate | `2c7d3c4a` | 211 to 217 | 7 | 39,298 | 8,637 | 287 | 160 | That, five wrong lists, and late servers |
+| Last | `0e5e8ddf`, where the source was frozen | 311 to 317 | 7 | 34,675 | 6,409 | 279 | 129 | No wrong answer. A name came back, and one call did not end |
+
+The last pass had 18 emptied disks, 6 old ones, 7 new servers and 8 that left. No running server happened to be revoked in it, and two were in the pass before.
+It checked 9,437 reads for being current, 192 reads of a midnight, 6 restores after a thief, 10 changes of rights, 574 calls by people without the right, 215 visits to links, and 72 files that left a folder.
 
 ### The new promises
 
@@ -80,11 +87,21 @@ These are the project's first four, and those of [the manual](../docs/promises.m
 
 ## Findings
 
-**A name can come back in a synced folder. This is open, and loses nothing.** In two runs, files that were renamed during a long `share remove` ended under an earlier name too. A hundred renames amid removals, with no faults, did not show it.
+**A guest's list could omit a share that they had. `0e5e8ddf` fixes that.** It happened five times in three runs on `2c7d3c4a`. The guest had read their grant, and the share then got fresh keys before they tried the cap in it.
+A script in the simulator showed that a new share then never got its alias. `tests/sharing/test_overtaken_grants.py` has both cases.
+A run that did little but list shares had one wrong list in 3,795 before the fix, and none in 2,084 after. That alone is too few to prove it.
+
+**A name can come back in a synced folder. This is open, and loses nothing.** In four runs, files in a share ended under an earlier name too. In the two that were examined, they had been renamed during a long `share remove`. A hundred renames amid removals, with no faults, did not show it.
 The folder knows its own cut-off move by the file's identity, which fresh keys change. So it takes the moved file for a colleague's. `tests/sync/test_moves_and_unsharing.py` shows that case. That it was the cause in those runs is inferred.
 
 **A full server refills slowly.** Three of twelve were emptied at once, at a load of 40 to 70. After 11 minutes, the one that was examined had repaired 48,000 of its 222,000 files on 85% of a core, and forecast 31 minutes more.
-It said `catching up` meanwhile, and every answer was right. No run waited for the end, so the full runs excuse the missing shares of such servers.
+At a load of 140 to 330, three had done 19,000 to 25,000 after nine minutes. They said `catching up` meanwhile, and every answer was right. No run waited for the end, so the full runs excuse the missing shares of such servers.
+
+**Five full servers were still `catching up` three minutes after the faults had ended,** in seed 217 on `2c7d3c4a`. All had been killed twice, and one had had an old disk. One file's history had nine shares, and every answer was right.
+They may have been filling slots that they got as stand-ins, at the pace above. The recorder did not yet note what they waited for. In the next full run, only emptied servers were late after seven minutes.
+
+**A change from writing to reading did not end,** in seed 315 on `0e5e8ddf`, at a load of over 300. Its first try ended as unknown after 154 s, amid outages. The recorder killed the second after about 200 s, 40 s after the last server was ready.
+It is not known whether it was slow or stuck. The share's files could be read and saved, and had lost nothing. The other 59 changes in these runs ended.
 
 **A move out of a directory whose `unshare` has stopped at a hard link is a copy,** as out of a share. That errs on the safe side.
 
@@ -96,4 +113,6 @@ It said `catching up` meanwhile, and every answer was right. No run waited for t
 | History stayed charged after its holds had ended | The leaping clock, as above |
 | Two leavers were still copying earlier versions after three minutes | Probably the same: that run had the leaping clock, and both were making progress. With leaps counted as running time, all nine of the next run left |
 | A live link was called expired | The clock leapt during the visit |
+| The last append to two files was refused | They were in a trash, where 0.8.0 refuses saves |
+| A device hung | It kept repeating a tree's restore that was rightly refused, since a directory had been deleted for good |
 | Moves between bare caps lost appends; a repeated restore was refused; held bytes stayed after a deletion | The recorder was written for 0.6.0, and was corrected before these runs |
