@@ -253,6 +253,7 @@ The sections below list every entry.
 - [Checking the promises from outside](audit.md)
 - [Checking release 0.6.0 from outside](checking-0-6.md)
 - [Checking release 0.8.0 from outside](check-of-0.8.0.md)
+- [Timing 0.8.0 beside 0.7.0, the baseline and Ceph](timings-of-0.8.0.md)
 - [Random histories of every command that changes names](random-histories-of-names.md)
 - [A review of the design of 0.2.0](design-review.md)
 - [A second reading against the threat model](security-reading.md)
