@@ -94,3 +94,9 @@ Old invitations and recovery codes worked, an overwritten old file was restored 
 
 `audit/test_known_issues_page.py` compares only files with the pages, so it would miss an unlisted `xfail` in a file that has a listed one. This check compared each function.
 On `3ee62086` it found a fixed test that the known issues still named.
+
+## Repeated on the final source
+
+At `0e5e8ddf` the loaded upgrade from 0.7.0, all seven releases' data, the wheel, the git address, `make demo` and the list of expected failures held again.
+Only the 24 longest cases were repeated, because the machine was needed for the test suite. At a load of 250 to 430, 21 passed and the known issue failed as before. The two that had been starved earlier failed again, and passed once the load had fallen.
+The other 322 have not run since `14f09b14`.

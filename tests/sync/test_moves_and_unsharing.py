@@ -1,7 +1,8 @@
-"""A move that has reached the grid but not the record, and a directory that then gets fresh keys."""
+"""A change that was cut off, and a directory that then gets fresh keys."""
 
 import pytest
 
+from tenfold.client.api.file import File
 from tenfold.frontends.sync.memory.record import Record
 from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_races import Killed, planned
@@ -27,3 +28,23 @@ async def test_a_file_whose_rename_was_cut_off_stays_deleted(a, root, on_grid, m
         (root / "team").unshare()
     a.shell("rm g"), a.once()
     assert a.files().keys() == {"other"} and on_grid().keys() == {"team/other"}
+
+
+UNDONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the copy with fresh keys passes for a colleague's undoing of the save"
+)
+
+
+@pytest.mark.parametrize("is_unshared", [False, pytest.param(True, marks=UNDONE)])
+async def test_a_save_that_was_cut_off_before_it_arrived_makes_no_conflict(a, root, monkeypatch, is_unshared):
+    (root / "team").mkdir()
+    a.cap += "/team"
+    a.write({"f": b"first"}), a.once()
+    a.write({"f": b"second"})
+    with monkeypatch.context() as patch:
+        async with planned(a, Do.SEND):
+            patch.setattr(File, "replace", lambda *arguments, **options: die())
+    if is_unshared:
+        (root / "team").unshare()
+    a.once()
+    assert a.files() == {"f": b"second"}
