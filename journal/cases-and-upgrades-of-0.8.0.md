@@ -98,5 +98,6 @@ On `3ee62086` it found a fixed test that the known issues still named.
 ## Repeated on the final source
 
 At `0e5e8ddf` the loaded upgrade from 0.7.0, all seven releases' data, the wheel, the git address, `make demo` and the list of expected failures held again.
-Only the 24 longest cases were repeated, because the machine was needed for the test suite. At a load of 250 to 430, 21 passed and the known issue failed as before. The two that had been starved earlier failed again, and passed once the load had fallen.
-The other 322 have not run since `14f09b14`.
+Of the 346 cases, 320 passed, 15 outdated scripts having been patched first. Two of the 320 had failed at a load of 250 to 430, and passed once it had fallen. Three failed as judged above.
+`killed-deletion-beats-an-edit` failed in its preparation, where 150 files must reach a second device in 60 s. It ran beside 44 other cases, and was not repeated.
+The other 22 were cut off after three minutes, so they have no result since `14f09b14`.
