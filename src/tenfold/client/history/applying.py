@@ -1,6 +1,6 @@
 """Carrying out the plan of a restore.
 
-1. What was added since goes to the trash, where it can give way to the rest. If it has a match in it, that waits.
+1. What was added since goes to the trash. If it has a match in it, that waits.
 2. Files that shrink get their old content, which makes room. So do those that are to move, so that the readers of
    their old directory see nothing that was saved elsewhere. Those that are to leave a share wait until they have.
 3. From the top down, each match moves back to its old name. So caps keep working, and no move makes a ring.
@@ -11,9 +11,8 @@
 Nothing of the old tree gives way to these saves.
 """
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from contextlib import AsyncExitStack
-from functools import partial
 
 from tenfold.client.directory import databases
 from tenfold.client.directory.concurrency import each
@@ -28,7 +27,7 @@ from tenfold.client.directory.trees.items import Item
 from tenfold.client.history.planning import AT_ONCE, Old, Plan, spot_of
 from tenfold.client.history.reverting import downloaded
 from tenfold.client.history.revision import Revision
-from tenfold.errors import ConflictError, RefusedError
+from tenfold.errors import ConflictError
 from tenfold.format.caps import Cap, ReadCap, WriteCap
 
 
@@ -76,28 +75,16 @@ class Applying:
         early = [old for _, old in steps if old.match and (old.match.label or not old.match.removed_us)]
         early = [old for old in early if not old.leaves_share]
         await self._revert_each(old for old in early if old.shrinks)
-        await self._with_room(lambda: self._revert_each(old for old in early if old in moving))
+        await self._revert_each(old for old in early if old in moving)
         for parent, old in steps:
             if old.match or (old.entry.kind is Kind.DIRECTORY and old.entry.counted):
-                await self._with_room(partial(self._settle, (parent, old)))
+                await self._settle((parent, old))
         await each([*self._to_trash.values()], self._trash, AT_ONCE)
         new = {old.entry.cap or old: (parent, old) for parent, old in steps if not (old.is_placed or old.leads_to)}
         await each(new.values(), self._settle, AT_ONCE)
         for further_name in [(parent, old) for parent, old in steps if not old.is_placed]:
             await self._settle(further_name)
         await self._revert_each(old for _, old in steps)
-
-    async def _with_room(self, step: Callable[[], Awaitable[None]]) -> None:
-        """If it is over quota, all that was added goes to the trash at once, and gives way."""
-        while True:
-            try:
-                return await step()
-            except RefusedError as refusal:
-                if not refusal.short_bytes:
-                    raise
-                await each([*self._to_trash.values()], self._trash, AT_ONCE)
-                if not await self._session.trash.make_room(refusal):
-                    raise
 
     async def _revert_each(self, olds: Iterable[Old]) -> None:
         files = {old.cap: old for old in olds if old.revision and old.match and old.cap not in self._reverted}

@@ -44,22 +44,15 @@ from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write import removed
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.config.units import show_size
-from tenfold.errors import DeletedError, RefusedError
+from tenfold.errors import DeletedError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
-from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import NUMBER_BYTES, Ticket
-from tenfold.protocol.file.accounting import file_bytes
-from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
 log = logging.getLogger(__name__)
 
 _FILES_AT_ONCE = 8
-_STAGE_BYTES = 2 * CHUNK_BYTES
-"""For its own row, and its row in the destination."""
 
 
 class Copied(NamedTuple):
@@ -126,7 +119,6 @@ async def move(
     copy = _Copy(Upkeep(session, stage.write_cap), name, [target.cap, *(one.cap for one in await _of(trail))])
     with preparing():
         await copy.survey(top, None)
-        await copy.check_room()
     async with target.expecting(stage) as arrival:
         with preparing():
             await arrival.file.create(b"", None, new_key=True)
@@ -156,10 +148,6 @@ async def _free_earlier_copies(target: Upkeep, stage_name: str) -> None:
 
 async def _of(trail: moving.Trail | None) -> list[Entry]:
     return await trail() if trail else []
-
-
-def _charge_for(size: int) -> int:
-    return -(-size // CHUNK_BYTES) * CHUNK_BYTES + file_bytes(FILE_OVERHEAD_BYTES)
 
 
 def _fresh_cap(session: Session, kind: Kind) -> WriteCap:
@@ -311,20 +299,6 @@ class _Copy:
         return {*await Register(self._session, entry).tokens()} <= {one.token for one in self._names[entry.write_cap]}
 
     # ---- Writing the copy ----
-
-    async def check_room(self) -> None:
-        """The trash would otherwise give way to the stage, or the first files, of a copy whose end is refused."""
-        session, sizes = self._session, [node.stat.size for _, node in self._root.under() if node.stat]
-        needed_bytes = sum(map(_charge_for, [_STAGE_BYTES, *sizes]))
-        if (free_bytes := await session.balance_bytes()) < needed_bytes:
-            trash_bytes, is_all = await session.trash.charged_bytes(member := session.peers.identity.admission.key)
-            if trash_bytes and is_all and free_bytes + trash_bytes < needed_bytes:
-                error = RefusedError(
-                    f"you are over quota: the copy of {self._name!r} needs {show_size(needed_bytes)},"
-                    f" and even without your trash only {show_size(max(0, free_bytes + trash_bytes))} would be free"
-                )
-                error.reason, error.owner, error.short_bytes = Reason.OVER_QUOTA, member, needed_bytes - free_bytes
-                raise error
 
     async def _fill(self, parent: _Node) -> None:
         """Each key is in its directory before its file takes any space."""

@@ -12,7 +12,6 @@ from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.removal.removing import for_good
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trash import into_history
 from tenfold.client.directory.trash.filing import ROWS_AT_ONCE
 from tenfold.client.directory.trash.trashed import is_bound_for_trash
 from tenfold.client.directory.trash.unchanged import discard_judged, judge
@@ -22,11 +21,10 @@ from tenfold.errors import NotFoundError
 from tenfold.format.caps import WriteCap
 
 
-async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None, guarded: bool = False) -> None:
+async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None) -> None:
     """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone.
 
     If they were `judged_by` a walk, what has been saved to them since their removal stays. See `unchanged.py`.
-    If they are also `guarded`, their versions stay, or else the files themselves. See `into_history.py`.
     """
 
     async def remove(batch: list[Item], rows: Rows) -> None:
@@ -34,9 +32,7 @@ async def discard(session: Session, items: list[Item], *, judged_by: Walk | None
             now = await (rows.row(item.row.name) if item.row else rows.get(item.entry.name))
             if not (now and (is_bound_for_trash(now) if item.row else now.names_same(item.entry))):
                 continue
-            if (fingerprint := fingerprints.get(item)) and guarded:
-                await into_history.begin(rows, now, fingerprint)
-            elif fingerprint:
+            if fingerprint := fingerprints.get(item):
                 assert judged_by
                 inner = [one.label.removed_us for one in (judged_by.under(item) or [])[1:] if one.label]
                 await discard_judged(rows, now, fingerprint, max(inner, default=0))

@@ -1,4 +1,4 @@
-"""How a removed file gives way while history guards what it held a day ago. Ransomware may have removed it.
+"""Finishing what release 0.8.0 has begun: a removed file gave way, and its history stayed.
 
 Its deletion keeps its versions, so its cost passes from the quota to the allowance, and holders refuse it if that is
 full. Either way its entry returns to the trash. That of a deleted file is neither listed nor restored, but whatever
@@ -23,12 +23,6 @@ from tenfold.errors import DeletedError, RefusedError
 _ENDING = HIDDEN + "history"
 _CALLED_OFF = 1
 """As a row's `until_s`."""
-
-
-async def begin(rows: Rows, entry: Entry, fingerprint: int) -> None:
-    name = entry.name + _ENDING + rows.session.peers.host.random.randbytes(3).hex()
-    await rows.set(entry.name, None)
-    await rows.set(name, entry.but(name=name, state=State.DISCARDED).noting(fingerprint=fingerprint))
 
 
 def is_begun(row: Entry) -> bool:

@@ -7,13 +7,14 @@ What others have removed from shared directories is found by walking from the al
 
 import asyncio
 import math
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.api.usage import used_besides
+from tenfold.client.api.usage import own_usage
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -29,29 +30,21 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import due_among, expire, seems_due
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
-from tenfold.client.directory.trash.giving_way import GivingWay
-from tenfold.client.directory.trash.restoring import is_gone
-from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trash.giving_way import GivingWay, is_scrap
+from tenfold.client.directory.trash.trashed import How, trash_cap
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing
 from tenfold.client.directory.unshare.relinking import notes_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
 _SEARCHED_FOR_USAGE = 64
-_GUARDED = (
-    "Files that you had a day ago are in the trash, and cannot give way yet. If their removal was not meant, stop the"
-    " program that does it and run 'tenfold restore PATH --at TIME'. Otherwise wait a day, or erase them for good with"
-    " 'tenfold trash empty'"
-)
-_HELD = (
-    "The trash cannot make room, since servers hold what is deleted for eight days and your history is full. If its"
-    " removal was not meant, stop the program that does it and run 'tenfold restore PATH --at TIME'. Otherwise ask the"
-    " keeper to raise the quota with 'tenfold coop quota', or run 'tenfold trash empty' and wait until the holds end"
-)
+_SURELY_KEPT_S = 7 * 86_400
+_FREE_PART = 10
+_CURE = "What is in the trash counts too. 'tenfold trash list' shows it, and 'tenfold trash empty' deletes it for good"
 
 
 class Member(Session, Protocol):
@@ -82,8 +75,6 @@ class MemberTrash:
         """The directories from which this session's paths have started."""
         self.wanted: Callable[[], set[bytes]] = set
         """Gives the indexes of what must not give way to this session's saves."""
-        self.precautions: set[bytes] = set()
-        """The indexes of copies that are being made only as a precaution. Only earlier ones give way to those."""
         self._session = session
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
@@ -95,12 +86,10 @@ class MemberTrash:
         """When the servers will have counted the last room that was made, by the loop's clock."""
         self._tried_again: set[bytes] = set()
         """The files whose saves have had another try since."""
-        self._served = b""
-        """The index of the file for which that room was made."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
-        self._withheld: dict[bytes, str] = {}
-        """By member, whether that search passed over what history guards."""
+        self._has_trash = False
+        """Whether that search passed over anything that is no scrap."""
 
     @property
     def lists(self) -> list[WriteCap]:
@@ -131,6 +120,38 @@ class MemberTrash:
         while True:
             await asyncio.sleep(EXPIRING_EVERY_S)
             self.expire_soon()
+            with suppress(TenfoldError):
+                await self.expire_temporary()
+                await self.expire_early()
+
+    async def expire_temporary(self) -> None:
+        """Servers hold whatever has seen a midnight, so a program's temporary files stay for only an hour or two."""
+
+        def is_due(item: Item) -> bool:
+            return bool(item.label and item.label.is_precaution and item.how is How.SPENT and item.removed_us < due_us)
+
+        if self._noted:
+            reach, due_us = await self._reach(0), self._now_us() - EXPIRING_EVERY_S * 10**6
+            chosen = await self._choose(reach, self._session.peers.key, sys.maxsize, is_due)
+            await discard(self._session, [*chosen], judged_by=reach)
+
+    async def expire_early(self) -> None:
+        """Keeps a tenth of the quota free, as far as what has been in the trash for a week allows."""
+
+        def is_old(item: Item) -> bool:
+            return all(0 < one.since_us <= before_us for one in reach.under(item) or [item] if one.label)
+
+        session, before_us = self._session, self._now_us() - _SURELY_KEPT_S * 10**6
+        if not (self._list and any(one.mtime_ns // 1000 <= before_us for one in await self._listed())):
+            return
+        usage = await own_usage(session.peers)
+        if (wanted_bytes := usage.used_bytes + usage.quota_bytes // _FREE_PART - usage.quota_bytes) > 0:
+            before_us = min(before_us, await session.servers_clock.now_us(self._list.index) - _SURELY_KEPT_S * 10**6)
+            chosen = await self._choose(reach := await self._reach(), session.peers.key, wanted_bytes, is_old)
+            await discard(session, [*chosen], judged_by=reach)
+
+    async def _listed(self) -> list[Entry]:
+        return (await listing(self._session, self._list)).entries
 
     async def expire(self) -> None:
         """Frees what has had its 30 days in the trashes on the list."""
@@ -194,14 +215,14 @@ class MemberTrash:
     # ---- The quota ----
 
     async def charged_bytes(self, member: bytes) -> tuple[int, bool]:
-        """What could give way to the saves of the member with this key, and whether that is surely all.
+        """What emptying would free for the member with this key, and whether that is surely all.
 
         A large tree is not searched for the trashes that only others have added to.
         """
         reach = await self._reach(_SEARCHED_FOR_USAGE)
         is_all = reach.spare_directories >= 0
         await (self._expire_within(reach) if is_all else self.expire())
-        entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first()
+        entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first(lambda item: True)
         return sum([size async for _, size in entries]), is_all
 
     def spare(self, cap: Cap) -> None:
@@ -218,7 +239,7 @@ class MemberTrash:
             self._spared -= Counter([cap.index])
 
     async def make_room(self, refusal: RefusedError) -> bool:
-        """Frees what a save lacked, oldest first. Returns whether the save is worth another try.
+        """Frees what a save lacked, from the oldest scraps. Returns whether the save is worth another try.
 
         If all that may give way would not be enough, it is left as it is. So it is for a refusal that may rest on a
         count from before the last room was made.
@@ -234,67 +255,40 @@ class MemberTrash:
                 self._searches += 1
                 with suppress(TenfoldError):
                     if await self._free(refusal):
-                        self._rooms_made, self._served = self._rooms_made + 1, refusal.index
+                        self._rooms_made += 1
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
-        if self._rooms_made == seen and (why := self._withheld.get(refusal.owner, "")) not in str(refusal):
-            refusal.args = (f"{refusal}. {why}",)
+        if self._rooms_made == seen and self._has_trash and _CURE not in str(refusal):
+            refusal.args = (f"{refusal}. {_CURE}",)
         return self._rooms_made != seen
 
-    async def _free(self, refusal: RefusedError, refused_bytes: float = math.inf, todays_bytes: int = 0) -> bool:
-        """If the owner's ceiling leaves no other way, it frees at least `todays_bytes`, and only of today's files."""
+    async def _free(self, refusal: RefusedError) -> bool:
         session, reach = self._session, await self._reach()
         left = [edge for edge in half_freed(reach) if not session.chores.has(edge.holder, edge.entry.name)]
         with suppress(TenfoldError):
             if left:
                 await finish_freeing(session, left)
                 return True
-        if reach.aliases is None:
+        self._has_trash = any(item.label and not is_scrap(item) for item in reach.items)
+        chosen = await self._choose(reach, refusal.owner, refusal.short_bytes, is_scrap, refusal.index)
+        if (found_bytes := sum(chosen.values())) < refusal.short_bytes:
+            self._too_little[refusal.owner] = self._searches, found_bytes
             return False
-        chosen: dict[Item, int] = {}
-        found_bytes, enough_bytes = 0, max(todays_bytes, await self._shortage(refusal))
-        in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
-        giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes, spares_held=bool(todays_bytes))
-        unread_us = [one.mtime_ns // 1000 for one in reach.elsewhere if reach.outage and one.cap not in reach.places]
-        async with aclosing(giving.oldest_first()) as entries:
-            async for item, size in entries:
-                if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
-                    return False
-                if not giving.is_in_turn(item, unread_us):
-                    return False
-                chosen[item] = size
-                if (found_bytes := found_bytes + size) >= enough_bytes:
-                    break
-            else:
-                self._too_little[refusal.owner] = self._searches, found_bytes
-                self._withheld[refusal.owner] = _HELD if todays_bytes else _GUARDED * giving.has_withheld
-                return False
-        held_bytes = sum(size for item, size in chosen.items() if item in giving.held)
-        if held_bytes and refusal.owner == session.peers.identity.admission.key:
-            excess_bytes = enough_bytes - await session.holdable_bytes()
-            if excess_bytes > found_bytes - held_bytes:  # These would give way to a save that is then refused.
-                return await self._free(refusal, refused_bytes, int(excess_bytes))
-        if guarded := [item for item in chosen if item in giving.guarded]:  # First, since they may be refused.
-            await discard(session, guarded, judged_by=reach, guarded=True)
-            gone = await each(guarded, partial(is_gone, session))
-            if not any(gone):
-                return await self._free(refusal, min(chosen[item] for item in guarded))
-            if not all(gone):
-                return True
-        await discard(session, [item for item in chosen if item not in giving.guarded], judged_by=reach)
+        await discard(session, [*chosen], judged_by=reach)
         return True
 
-    async def _shortage(self, refusal: RefusedError) -> int:
-        """Of over ten servers, each may refuse by only those of the member's files that it holds.
-
-        So the whole count decides, once for each save. It is taken without what other holders have accepted of that.
-        """
-        session = self._session
-        has_begun = refusal.index == self._served
-        if session.quota_lag_s and refusal.owner == session.peers.identity.admission.key and not has_begun:
-            with suppress(UnavailableError):
-                used_bytes = await used_besides(session.peers, refusal.index)
-                return max(refusal.short_bytes, used_bytes - refusal.fitting_bytes)
-        return refusal.short_bytes
+    async def _choose(
+        self, reach: _Reach, member: bytes, wanted_bytes: int, may_go: Callable[[Item], bool], *saving: bytes
+    ) -> dict[Item, int]:
+        """The oldest that free so much, or else all that may go. Each with what it frees."""
+        chosen: dict[Item, int] = {}
+        if reach.aliases is not None:
+            giving = GivingWay(self._session, reach, member, {*saving, *reach.aliases, *self._spared, *self.wanted()})
+            async with aclosing(giving.oldest_first(may_go)) as entries:
+                async for item, size in entries:
+                    chosen[item] = size
+                    if (wanted_bytes := wanted_bytes - size) <= 0:
+                        break
+        return chosen
 
     # ---- Names that are counted, but not there ----
 

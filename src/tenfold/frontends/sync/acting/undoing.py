@@ -114,8 +114,6 @@ async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicio
     """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns that."""
     copy = holder.new_entry(conflict_name(entry.name, grid.peers.identity.name), Kind.FILE, entry.mode)
     trash = partial(Rows.trash, as_precaution=suspicion is Suspicion.WEAK)
-    if suspicion is Suspicion.WEAK:
-        grid.trash.precautions.add(copy.write_cap.index)
     try:
         with preparing(), open(place, "rb") as data:
             await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash)
@@ -126,8 +124,6 @@ async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicio
             "it may be a backup's, and your quota has no room to keep the version that it replaces. "
             "Make room, as with 'tenfold trash empty', or overwrite that version with 'tenfold put'"
         ) from refusal
-    finally:
-        grid.trash.precautions.discard(copy.write_cap.index)
     return copy
 
 
