@@ -10,7 +10,8 @@
    for two hours after midnight.
 4. Directories, restores and saves that change only the header may add a MiB a day above the ceiling. So names can
    still be removed, and history forgotten.
-5. Taking caps back copies a tree while the old one is held. Saves that the owner signs for that get one more quota.
+5. Saves that the owner signs as bringing in nothing new get one more quota, which no ordinary save can use up: those
+   that unshare, restore, revive, cut short, or change only names or the header. Rule 4 is then left to colleagues.
    The second quota that `accounting.limit_for` lets their files have is part of that one.
 6. On more than ten servers the ceiling is audited as quotas are.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
