@@ -3,6 +3,7 @@
 Earlier versions give way when a quota or a disk is short, and the keeper's key alone can lower both. So where there are
 trustees, a server goes on giving history the former amount until every version that it had then has expired anyway.
 A lower quota still stops growth at once, and a smaller disk still loses its part of the groups.
+A newcomer has not seen the earlier rosters. So for as long, it takes every quota to have been lowered from any size.
 """
 
 from collections.abc import Mapping
@@ -11,6 +12,7 @@ from typing import NamedTuple, Self
 MOST_LOWERINGS = 4096
 """Further ones share an entry, which counts for every member and disk. So a thief cannot crowd one out."""
 _ALL = b""
+_UNSEEN = b"?"
 
 
 class Former(NamedTuple):
@@ -28,6 +30,14 @@ class Former(NamedTuple):
 
 Lowerings = Mapping[bytes, Former]
 """By a member's id or a server's key."""
+
+
+FOR_A_NEWCOMER: Lowerings = {_UNSEEN: Former(1 << 60)}
+
+
+def unseen_bytes(lowerings: Lowerings, now_s: float) -> int:
+    """What any quota may have been before this server came."""
+    return former.size_bytes if (former := lowerings.get(_UNSEEN)) and former.counts_at(now_s) else 0
 
 
 def between(before: Mapping[bytes, int], after: Mapping[bytes, int]) -> Lowerings:
