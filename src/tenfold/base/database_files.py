@@ -4,6 +4,7 @@ A database's *side files* are its logs and the index of its log. The programs fi
 """
 
 import os
+from collections.abc import Awaitable, Callable
 
 SQLITE_MAGIC = b"SQLite format 3\0"
 START_BYTES = 19
@@ -27,6 +28,7 @@ _SIDE_FILES = _LOGS | {LOG_INDEX: ((3007000).to_bytes(4, "little"), (3007000).to
 _NAMES_CHECKPOINT = slice(6, 8), b"\x66\0"
 """The field with which a DuckDB log begins to say which database and checkpoint it follows."""
 _SMALLEST_PAGE_BYTES = 512
+_WAL_HEADER_BYTES, _FRAME_HEADER_BYTES = 32, 24
 LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 INDEX_LOCK_BYTES = range(120, 129)
 
@@ -37,6 +39,16 @@ def starts_database(start: bytes) -> bool:
 
 def is_wal_database(start: bytes) -> bool:
     return start.startswith(SQLITE_MAGIC) and start[START_BYTES - 1 : START_BYTES] == _WAL_MODE
+
+
+async def ends_commit(name: str, end: int, read: Callable[[int, int], Awaitable[bytes | memoryview]]) -> bool:
+    """Whether a write that ends there has completed a transaction in SQLite's log. The kernel may split any write."""
+    if not name.endswith("-wal") or end <= _WAL_HEADER_BYTES:
+        return False
+    start = bytes(await read(0, _WAL_HEADER_BYTES))
+    frame_bytes = _FRAME_HEADER_BYTES + int.from_bytes(start[8:12], "big")
+    is_frame_end = start.startswith(_LOGS["-wal"]) and not (end - _WAL_HEADER_BYTES) % frame_bytes
+    return is_frame_end and any(await read(end - frame_bytes + 4, 4))
 
 
 def is_live(name: str, start: bytes | None) -> bool:
