@@ -42,9 +42,9 @@ async def _find(grid: Grid, arguments: argparse.Namespace) -> None:
     entry = await (path := grid.path(arguments.path)).entry()
     if not (entry.cap and entry.cap.directory):
         raise NotDirectoryError(f"{path} is not a directory")
-    await (index := NameIndex(grid, entry.cap)).update(arguments.max_age)
+    await (index := NameIndex(grid, entry.cap, path)).update(arguments.max_age)
     if any(await each(index.dead_links(), partial(_leads_on, path))):
-        await (index := NameIndex(grid, entry.cap)).update(0)
+        await (index := NameIndex(grid, entry.cap, path)).update(0)
     matches = re.compile(fnmatch.translate(_plain(arguments.name))).match
     rows: list[dict[str, str]] = []
     errors: list[TenfoldError] = []

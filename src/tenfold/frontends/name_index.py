@@ -12,6 +12,7 @@ import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -23,6 +24,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.hints.change_log import HINT_BYTES
+from tenfold.client.directory.location import Location
 from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap, ReadCap
 from tenfold.format.crypto import tagged_hash
@@ -57,7 +59,8 @@ class _Stored(msgspec.Struct):
 
 
 class NameIndex:
-    def __init__(self, grid: Grid, top: Cap) -> None:
+    def __init__(self, grid: Grid, top: Cap, place: Location | None = None) -> None:
+        self._places = {top.read_cap().body: place or grid.path(top)}
         self._grid, self._top, self._body = grid, top, top.read_cap().body
         self._box = SecretBox(tagged_hash("name-index-key", self._body))
         self._file = grid.folder and grid.folder / FOLDER / tagged_hash("name-index", self._body)[:16].hex()
@@ -111,16 +114,20 @@ class NameIndex:
         if name.is_entrance:
             own = await self._read_log(cap)
             hints = None if hints is None or own is None else hints | own
+        place = self._places[name.directory]
         old = listing = self._old.listings.get(name.directory)
         if listing is None or hints is None or name.is_entrance or cap.index[:HINT_BYTES].hex() in hints:
             try:
-                listing = list(map(Name.of, await self._grid.directory(cap).entries()))
+                listing = list(map(Name.of, await place.entries(Entry.for_cap("", cap))))
             except TenfoldError as error:
                 self._errors[name.directory] = error
                 return []
         else:
             self.age_s = 0
         self._new.listings[name.directory] = listing
+        for one in listing:
+            if one.directory and one.directory not in self._places:
+                self._places[one.directory] = replace(place, names=(*place.names, one.name))
         stayed = {one.directory for one in old or ()}  # What has come from elsewhere may have been under another log.
         return [(one, hints if one.directory in stayed else None) for one in listing if one.directory]
 

@@ -4,12 +4,12 @@ History and the rules on shares take a `Location`, so they need not import what 
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
-from typing import IO, Protocol, Self
+from typing import IO, Protocol, Self, TypeVar
 
 from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
@@ -35,8 +35,27 @@ from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+
+T = TypeVar("T")
+F = TypeVar("F", Entry, File)
 
 _READ_AT_ONCE = 128
+
+
+async def by_name(find: Callable[[], Awaitable[F]], use: Callable[[F], Awaitable[T]], found: F | None = None) -> T:
+    """Runs `use` on what has a name. A file is gone only if the name, looked up afterwards, still has its cap.
+
+    Otherwise it was replaced or has moved to fresh keys, and `use` runs on what has the name then.
+    """
+    found = found or await find()
+    while True:
+        try:
+            return await use(found)
+        except NotFoundError:
+            gone, found = found, await find()
+            if found.cap == gone.cap:
+                raise
 
 
 class Places(Session, Protocol):
@@ -218,9 +237,13 @@ class Location:
         if isinstance(cap, WriteCap) and not cap.directory:
             self.grid.file(cap).expect_edit(offset, length)
 
-    async def entries(self) -> list[Entry]:
+    async def using(self, use: Callable[[Entry], Awaitable[T]], entry: Entry | None = None) -> T:
+        """`by_name` for this path. Pass the entry if a listing has already given it."""
+        return await by_name(self.entry, use, entry)
+
+    async def entries(self, entry: Entry | None = None) -> list[Entry]:
         """The directory's entries, as of one version, in order of their names."""
-        return await self.followed(await (await self._directory()).entries())
+        return await self.followed(await self.using(lambda found: self.directory_of(found).entries(), entry))
 
     async def followed(self, entries: list[Entry]) -> list[Entry]:
         """Entries of the directory here, with each link to a named share as a path through it would find it."""
@@ -234,8 +257,11 @@ class Location:
         return [by_name.get(entry.name, entry) for entry in entries]
 
     async def info(self, entry: Entry | None = None) -> Info:
-        """Pass the entry if a listing has already given it."""
-        entry = entry or await self.entry()
+        """Pass the entry if a listing has already given it. The result has the one that was measured."""
+        return await self.using(self.measure, entry)
+
+    async def measure(self, entry: Entry) -> Info:
+        """This very entry, wherever it is."""
         if entry.cap is None:
             return Info(entry, len(entry.target.encode()), entry.mtime_ns, "")
         try:
@@ -263,10 +289,12 @@ class Location:
             if entry.cap and entry.cap.directory and entry.cap.index not in entered:
                 entered.add(entry.cap.index)
                 try:
-                    children = read.pop(entry.cap) if entry.cap in read else await path.directory_of(entry).entries()
-                    if isinstance(children, TenfoldError):
+                    if isinstance(children := read.pop(entry.cap, None), list):
+                        children = await path.followed(children)
+                    elif children and not isinstance(children, NotFoundError):
                         raise children
-                    children = await path.followed(children)
+                    else:
+                        children = await path.entries(entry)
                 except TenfoldError as error:
                     if not on_error:
                         raise
@@ -338,10 +366,15 @@ class Location:
 
     async def directory_after(self, old: Cap) -> Cap | None:
         """The same for a program that keeps a directory's cap, however often that has moved since."""
+
+        async def heir(entry: Entry) -> Cap | None:
+            if not ((cap := entry.cap) and cap.directory and cap != old):
+                return None
+            section = Header.parse((await self.grid.file(cap).stat()).header).section(Tag.ANCESTORS)
+            return cap if ancestry.descends(section, cap, old.index) else None
+
         with suppress(NotFoundError, PathError):
-            if (cap := (await self.entry()).cap) and cap.directory and cap != old:
-                section = (await self.grid.file(cap).own_header()).section(Tag.ANCESTORS)
-                return cap if ancestry.descends(section, cap, old.index) else None
+            return await self.using(heir)
         return None
 
     async def has_fresh_keys(self) -> bool:

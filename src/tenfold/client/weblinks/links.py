@@ -91,7 +91,7 @@ class Links:
                 "this cooperative has no gateway for links; its keeper names one with 'tenfold coop gateway'"
             )
         found = await contents.files_under(place)
-        sizes = await each(found.values(), partial(self._size, place, cap.directory))
+        sizes = await each(found.items(), partial(self._size, place, cap.directory))
         files = {path: entry for (path, entry), size in zip(found.items(), sizes, strict=True) if size is not None}
         total_bytes = sum(filter(None, sizes))
         most_bytes = most_bytes or max(DEFAULT_BYTES, DEFAULT_DOWNLOADS * total_bytes)
@@ -105,7 +105,7 @@ class Links:
         try:
             with preparing():
                 await self._register.change(lambda rows: [*rows, row])
-                ready, listed = await (self._follow(place, row) if follow else self._copy(files, row))
+                ready, listed = await (self._follow(place, row) if follow else self._copy(place, files, row))
                 ready = replace(ready, expires_s=await self._now_s() + lasts_s, is_ready=True)
                 record = self._record(ready, Manifest(row.name, cap.directory, listed))
                 await member.file(row.record).create(record, None, new_key=True, shared=True, history=False)
@@ -146,18 +146,21 @@ class Links:
 
     # ---- Making ----
 
-    async def _size(self, place: GridPath, may_skip: bool, entry: Entry) -> int | None:
+    async def _size(self, place: GridPath, may_skip: bool, item: tuple[str, Entry]) -> int | None:
         """None for a name in a folder whose file has been deleted."""
         with suppress(*[DeletedError] * may_skip):
-            return (await place.info(entry)).size
+            return (await (place / item[0]).info(item[1])).size
         return None
 
-    async def _copy(self, files: dict[str, Entry], row: Row) -> tuple[Row, tuple[Listed, ...]]:
+    async def _copy(self, place: GridPath, files: dict[str, Entry], row: Row) -> tuple[Row, tuple[Listed, ...]]:
         async def copy(item: tuple[int, tuple[str, Entry]]) -> Listed | None:
+            async def copied(found: Entry) -> Listed:
+                assert found.cap
+                return await contents.copied(self._member, path, found.cap, row.copy(number))
+
             number, (path, entry) = item
-            assert entry.cap
             with suppress(*[NotFoundError] * (entry.state is State.NEW and row.is_folder)):  # It is not made yet.
-                return await contents.copied(self._member, path, entry.cap, row.copy(number))
+                return await (place / path).using(copied, entry)
             return None
 
         return row, tuple(filter(None, await each(enumerate(files.items()), copy, _COPIES_AT_ONCE)))

@@ -14,11 +14,11 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.location import by_name
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import ConflictError, DeletedError, TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.frontends.replaced import by_name
 from tenfold.frontends.webdav import replacing
 
 FILES_AT_ONCE = 8
@@ -84,7 +84,7 @@ class _Copying:
         if not entry.cap:
             raise PathError(f"{entry.name!r} is no longer a file")
         source, holder, versions = target.grid.path(entry.cap), await target.holder(), self._terms.versions
-        mtime_ns = (await source.info(entry)).mtime_ns
+        mtime_ns = (await source.measure(entry)).mtime_ns
         guard = databases.unused(target.grid, old, old.name) if old else nullcontext()
         async with source.downloaded() as data, guard if databases.may_be_database(data) else nullcontext():
             if not old:

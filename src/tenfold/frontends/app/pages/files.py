@@ -17,7 +17,6 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import MAX_FILE_BYTES
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import PAGE_ROWS, Pages, Visit
-from tenfold.frontends.replaced import info_of
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import is_link, node_of
 from tenfold.frontends.sync.reporting.status import is_open_by
@@ -30,7 +29,7 @@ async def browse(visit: Visit) -> web.Response:
     async def measured(entry: Entry) -> Info | None:
         try:
             entry = await (place / entry.name).entry() if entry.grant else entry
-            return await info_of(place / entry.name, entry) if entry.kind is Kind.FILE else None
+            return await (place / entry.name).info(entry) if entry.kind is Kind.FILE else None
         except TenfoldError:  # The page says that it is unavailable.
             return None
 
