@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, Ids, Kind, mark_of
 from tenfold.client.directory.register import Register
 from tenfold.client.history import rewinding
 from tenfold.errors import RefusedError
@@ -15,6 +15,11 @@ from tenfold.format.sections import Tag
 from tenfold.protocol.file import keeping
 from tests.versions.helpers import contents, later, moment, on_device, settled, texts, tree
 from tests.versions.test_keeping import publish
+
+
+def note_no_copies(monkeypatch):
+    monkeypatch.setattr(Entry, "lineage", ())
+    monkeypatch.setattr(Entry, "_ids_of", lambda _, cap: Ids(*[mark_of(cap.index)] * 3))
 
 
 async def save(path, text):
@@ -172,7 +177,7 @@ async def test_a_hard_link_that_has_parted_keeps_its_saves_and_its_history_to_it
 @on_device()
 async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, name, is_noted, monkeypatch):
     if not is_noted:  # As by release 0.6.0.
-        monkeypatch.setattr(Entry, "lineage", (), raising=False)
+        note_no_copies(monkeypatch)
     before = await texts(root := await tree(grid, "d/a", "f"))
     then = await moment(grid)
     for _ in range(2):
@@ -278,7 +283,7 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
 @on_device()
 async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(world, grid, is_noted, monkeypatch):
     if not is_noted:  # As by release 0.6.0.
-        monkeypatch.setattr(Entry, "lineage", (), raising=False)
+        note_no_copies(monkeypatch)
     root = await tree(grid, "shared/wages")
     sams, then = grid.path(await (root / "shared").read_cap()), await moment(grid)
     await (root / "private").mkdir()
@@ -489,7 +494,7 @@ async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_
 @pytest.mark.parametrize("names", [["x"], ["x", "y"]])
 @on_device()
 async def test_an_unmarked_copy_goes_to_the_trash_and_can_be_restored(world, grid, monkeypatch, names):
-    monkeypatch.setattr(Entry, "lineage", (), raising=False)
+    note_no_copies(monkeypatch)
     root = await tree(grid, "old")
     then = await moment(grid)
     await (root / "old").rename(root / "x")

@@ -360,7 +360,7 @@ class Location:
         """The cap that this file has now, if it has been moved to fresh keys."""
         with suppress(NotFoundError, PathError):
             now = await replace(self, pins=()).row()
-            if old.mark in now.was and now.cap:
+            if now.cap and (now.comes_of(old) or (now.ids and now.name_id == old.name_id)):
                 return await lasting_cap(self.grid, now) or now.cap
         return None
 

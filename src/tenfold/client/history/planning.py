@@ -122,9 +122,9 @@ class Old:
 
 async def stands_for(names: Names, old: Entry, now: Entry, time_us: int) -> bool:
     """Whether it may get the old one's content: it is the same thing, and no other file's cap opens it."""
-    if not (is_same(old, now) and {*now.pointers} <= {*old.caps}):
+    if not (is_same(old, now) and {*now.pointers[now.name_id == old.name_id :]} <= {*old.caps}):
         return False
-    if now.cap == old.cap or old.mark in now.was:
+    if now.cap == old.cap or now.comes_of(old):
         return True
     return not (now.given or now.may_have_left_share or now.register or await names.existed(now.write_cap, time_us))
 
@@ -181,7 +181,7 @@ class Plan:
         for parent, old in self.top.under():  # A share's readers may have kept its key, and must get no fresh one.
             if old.match and old.match.place.directory != parent.cap:
                 old.is_placed = False
-                was_unshared = old.enters_share and not old.problem and old.entry.mark in old.match.entry.was
+                was_unshared = old.enters_share and not old.problem and old.match.entry.comes_of(old.entry)
                 if old.entry.counted and (was_unshared or (old.leaves_share and (_gains(old) or not old.problem))):
                     self._unmatch(old)
                     old.revision = None if old.problem else contents.get(old)
@@ -221,7 +221,7 @@ class Plan:
         except (NoSuchVersionError, UnavailableError) as error:
             if isinstance(error, DeletedError) and old is not self.top:
                 now = await _now_at(old.path)
-                is_unshared = now and entry.mark in now.was
+                is_unshared = now and now.comes_of(entry)
                 why = "its earlier versions were erased" if is_unshared else "it has been deleted for good"
                 self._give_up(old, UnlistedError(why))
             elif entry.state is not State.NEW or not isinstance(error, NoSuchVersionError | NotFoundError):
@@ -325,7 +325,7 @@ class Plan:
                         continue
                     if (item.label and await is_gone(self._session, item)) or await self._is_dangling(old, item.entry):
                         continue
-                    is_editors = item.entry.cap != old.entry.cap and old.entry.mark not in item.entry.was
+                    is_editors = item.entry.cap != old.entry.cap and not item.entry.comes_of(old.entry)
                     # A copy in its place comes before a moved original. An editor's file must get no further names.
                     if is_editors and (own_key is None or counts[old.entry.cap] > 1):
                         continue
@@ -345,7 +345,7 @@ class Plan:
             if here and stays and not (old.match or spot in self.matched or await self._is_dangling(old, here.entry)):
                 self.take(old, here)
             if old.only:
-                if old.match and old.match.entry.may_be_known:
+                if old.match and old.match.entry.may_be_known and old.match.entry.file_id != old.entry.file_id:
                     raise RefusedError(f"nothing was changed: {old.path} is now another directory, and may be shared")
                 old.entry = old.match.entry if old.match else old.entry.but(owned=True)
             old.is_placed = bool(old.match and old.match is here)
@@ -542,7 +542,7 @@ def _share_of(item: Item | None) -> set[Cap | None]:
 
 def _identities(entry: Entry) -> list[bytes | str]:
     """A file that was saved by renaming has the name's first file among its pointers."""
-    return [entry.mark, *(cap.index for cap in entry.caps)]
+    return [entry.mark, entry.file_id, entry.name_id, *(cap.index for cap in entry.caps)]
 
 
 def _is_alike(old: Entry, new: Entry) -> bool:

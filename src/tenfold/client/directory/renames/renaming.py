@@ -10,7 +10,7 @@
 
 from typing import NamedTuple
 
-from tenfold.client.directory.entry import MAX_POINTERS, Entry, Renaming
+from tenfold.client.directory.entry import MAX_POINTERS, Entry, Renaming, mark_of
 from tenfold.client.directory.names import fold
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
@@ -104,6 +104,8 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
     was = heir.was or (() if heir.may_be_known or heir.register else old.was)
     heir = heir.but(by_name=(heir.by_name or old.by_name) and not (heir.has_bare_cap or old.has_bare_cap))
     heir = heir.but(pointer_given=heir.pointer_given or old.pointer_given or old.given)
+    marks = {mark_of(cap.index) for cap in (*heir.caps[:1], *pointers)}
+    heir = heir.but(ids=tuple({one.key: one for one in (*heir.ids, *old.ids) if one.key in marks}.values()))
     return heir.but(pointers=pointers, turn=succession.turn, was=was, predecessor=_predecessor(old, succession))
 
 

@@ -102,7 +102,7 @@ class Relinking:
         cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
 
         def relinked(now: Entry | None) -> Entry | None:
-            return now.but(cap=cap) if now and now.cap == old else now
+            return now.rekeyed(cap) if now and now.cap == old else now
 
         now = await holder.edit(lambda rows: rows.swap(entry.name, relinked))
         return bool(now and now.cap == cap)
