@@ -7,16 +7,12 @@ from tenfold.frontends.sync.memory.record import Record
 from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_races import Killed, planned
 
-KNOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the folder knows its own move by an identity that unsharing changes"
-)
-
 
 def die(*arguments):
     raise Killed
 
 
-@pytest.mark.parametrize("is_unshared", [False, pytest.param(True, marks=KNOWN)])
+@pytest.mark.parametrize("is_unshared", [False, True])
 async def test_a_file_whose_rename_was_cut_off_stays_deleted(a, root, on_grid, monkeypatch, is_unshared):
     (root / "team").mkdir()
     a.cap += "/team"
@@ -30,12 +26,7 @@ async def test_a_file_whose_rename_was_cut_off_stays_deleted(a, root, on_grid, m
     assert a.files().keys() == {"other"} and on_grid().keys() == {"team/other"}
 
 
-UNDONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the copy with fresh keys passes for a colleague's undoing of the save"
-)
-
-
-@pytest.mark.parametrize("is_unshared", [False, pytest.param(True, marks=UNDONE)])
+@pytest.mark.parametrize("is_unshared", [False, True])
 async def test_a_save_that_was_cut_off_before_it_arrived_makes_no_conflict(a, root, monkeypatch, is_unshared):
     (root / "team").mkdir()
     a.cap += "/team"

@@ -5,11 +5,10 @@ from contextlib import suppress
 from typing import TypeVar
 
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import DeletedError, NotFoundError
-from tenfold.format.caps import Cap
 from tenfold.frontends.mount.node import Node
 
 T = TypeVar("T")
@@ -20,9 +19,11 @@ class Heirs:
 
     def __init__(self, grid: Grid, place: GridPath) -> None:
         self._grid, self._place = grid, place
+        self.on_file: Callable[[Entry], None] = lambda _: None
+        """See `OpenFiles.take_fresh_key`."""
 
     async def following(self, folder: Node, step: Callable[[], Awaitable[T]]) -> T:
-        """Repeats a step in a directory that has moved. One that says "deleted" has changed nothing."""
+        """Repeats a step on a node that has moved. One that says "deleted" has changed nothing."""
         while True:
             cap = folder.cap
             try:
@@ -32,21 +33,22 @@ class Heirs:
                     raise
 
     async def follow(self, folder: Node) -> bool:
-        """Gives a directory's node its fresh key, if it has one."""
+        """Gives a node its fresh key, if it has one."""
         old = folder.entry
         if folder.parent:
             with suppress(NotFoundError, PathError):
                 if (entry := await self._named(folder)) and folder.entry is old:
-                    folder.take_fresh_key(entry)
+                    self.take(folder, entry)
         elif (cap := await self._place.directory_after(folder.cap)) and folder.entry is old:
             folder.move_to(Entry.for_cap("", cap))
         return folder.cap != old.cap
 
-    async def of_file(self, node: Node) -> Cap | None:
-        with suppress(NotFoundError, PathError):
-            if (entry := await self._named(node)) and node.entry.mark in entry.was:
-                return entry.cap
-        return None
+    def take(self, node: Node | None, entry: Entry) -> None:
+        """Directories and open files keep their nodes, so that programs can go on working in them."""
+        if entry.was and entry.kind is Kind.FILE:
+            self.on_file(entry)
+        elif node and node.kind is entry.kind is Kind.DIRECTORY and node.has_become(entry):
+            node.move_to(entry)
 
     async def _named(self, node: Node) -> Entry | None:
         if not (parent := node.parent):

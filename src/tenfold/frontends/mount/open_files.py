@@ -6,7 +6,7 @@ programs that have it open here go on with their pinned version, and what they w
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Container, Iterator
 from functools import partial
 from weakref import WeakValueDictionary
 
@@ -46,6 +46,21 @@ class OpenFiles:
             yield shared
         finally:
             self.leave(shared)
+
+    def take_fresh_key(self, entry: Entry, locked: Container[OpenFile]) -> None:
+        """A lock does not pass to fresh keys, so its holder has to open the file again."""
+        for shared in list(self._open.values()):
+            nodes = {node for handle in shared.handles for node in (handle.node, handle.named)}
+            is_free = shared not in locked and not shared.ranges.locks and not self.is_open(entry)
+            if entry.cap and is_free and any(node.has_become(entry) for node in nodes):
+                if shared.key in self.incomplete:
+                    self.incomplete.add(entry.cap.index)
+                self._open[entry.cap.index] = self._open.pop(shared.key)
+                shared.key, shared.file, shared.make = entry.cap.index, self._grid.file(entry.cap).itself(), None
+                for handle in shared.handles:
+                    handle.view.go_on_in(shared.file)
+                for node in nodes:
+                    node.move_to(node.entry.rekeyed(entry.cap))
 
     def leave(self, shared: OpenFile) -> None:
         shared.users -= 1

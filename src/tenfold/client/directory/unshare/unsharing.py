@@ -532,6 +532,8 @@ class _Copy:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
             take_place_of(version, self._old.cap, self._cap, draft)
+            if not self._cap.directory:
+                draft.stand_for(version.header)
             if self._keeps_past:
                 name_cap = (self._entry.pointers or self._entry.caps)[0].write_cap()
                 draft.sections[Tag.OLD_KEY] = pointer.naming_old_key(self._cap, name_cap, version.header)

@@ -8,7 +8,7 @@ memory go with the part of the tree that is in use.
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from functools import cached_property
-from itertools import product
+from itertools import product, takewhile
 from stat import S_IXUSR
 
 from tenfold.base import system
@@ -117,6 +117,16 @@ class GridTree:
     def is_shared(self, path: str) -> bool:
         """Whether someone may have been given a cap of this directory, or of one of its files."""
         return path in self.directories and (self._has_marks(path) or is_within(path, self.links))
+
+    def fresh_identities(self, paths: Collection[str]) -> dict[str, str]:
+        """For those of the record's paths whose files have moved to fresh keys, wherever they are now."""
+        heirs: dict[str, str] = {}
+        for entry in filter(None, map(self.entries.get, paths)):
+            if entry.cap and entry.counted and (first := entry.file_id) != entry.mark:
+                heirs |= dict.fromkeys([*takewhile(first.__ne__, entry.was), first], identity_of(entry.cap))
+        recorded = {at: self.synced[at].remote for at in paths if heirs and at in self.synced}
+        gone = {at: was.identity for at, was in recorded.items() if not (was.is_link or self.paths_of(was.identity))}
+        return {at: new for at, old in gone.items() if (new := heirs.get(mark_of(bytes.fromhex(old))))}
 
     def is_heir(self, path: str, identity: str) -> bool:
         """Whether `unshare` has made this directory from the one with that identity."""

@@ -196,6 +196,11 @@ class Record:
         ended = (path for path, node in nodes.items() if not (node and is_unknown(node.local.content)))
         self._write(nodes, {path: [] for path in ended if path in self.attempts})
 
+    def rekey(self, identities: Mapping[str, str]) -> None:
+        """By path. They are the same files, so their attempts stand."""
+        pairs = ((path, self.synced[path]) for path in identities)
+        self._write({at: Synced(was.local, replace(was.remote, identity=identities[at])) for at, was in pairs}, {})
+
     def move(self, top: str, to: str | None, begun: Sequence[Attempt] = ()) -> dict[str, Synced]:
         """Gives a path and all under it a new place, or with None forgets them. Returns them as they were.
 
