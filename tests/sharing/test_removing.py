@@ -179,7 +179,7 @@ async def test_unshare_ends_it_for_everyone_even_after_a_killed_removal(world):
 async def test_forgetting_someone_ends_their_code_and_a_new_one_takes_their_alias_over(world):
     olga, ann, bob = await office(world, "team/sub/ledger", "solo")
     for place in "home:solo", "home:team/sub":
-        await olga.share(place, bob)
+        await olga.share(place, bob, write=True)
     await bob.keep_keys()
     assert await olga(lambda grid: grid.shares.forget("Bob")) == []
     assert not await bob.opened_by_kept_keys()

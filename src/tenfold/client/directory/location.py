@@ -193,6 +193,20 @@ class Location:
                 raise ReplacedError(names[-1] if names else str(self._first(0)))
         return trail
 
+    async def at_home(self) -> Self | None:
+        """The path by which it lives, through no link and no inner alias. None if a link leads out of the member's.
+
+        Only this path shows all that is above it, and so who can reach it.
+        """
+        trail, aliases = await self.trail(), self.grid.aliases
+        if depth := max((at for at, entry in enumerate(trail) if entry.cap and not entry.counted), default=0):
+            above = await aliases.trail_to(self._cap_of(trail[depth]))
+        else:
+            above = await aliases.own_trail(self.root) if isinstance(self.root, str) else []
+        if not above:
+            return None if depth else self
+        return type(self)(self.grid, above[0].name, (*(entry.name for entry in above[1:]), *self.names[depth:]))
+
     async def holder(self) -> Directory:
         """The directory that has this name in it, ready to be changed."""
         return (await self.way_to_holder())[0]

@@ -57,7 +57,7 @@ class Giving:
         book, trail = await self.book.read(), await path.trail()
         name, entry = known_name(book, name), trail[-1]
         shares = rules.shares_of(book, entry.caps)
-        if any(rules.exceeds(share.people.get(name), access) for share in shares):
+        if access == "read":
             _check_not_above(book, trail, name, access, path)
         ended = [
             (one.id, one.cap, one.next) for one in book.shares if name in one.people and await self._has_ended(one)
@@ -138,19 +138,14 @@ class Giving:
         """The path by which it can be moved to fresh keys. Raises if there is none: it could not be taken back."""
         if isinstance(path.root, str) and (await self._grid.aliases.entry(path.root)).grant:
             raise RefusedError(f"{path.root}: is shared with you, and only its owner can say who has it")
-        entry = await (path := await self.from_the_top(path)).row()
+        is_link = path.names and not (await path.entry()).counted
+        if not (home := path if is_link else await path.at_home()):
+            raise RefusedError(f"{path} lies behind a link, and only its owner can say who has it")
+        entry = await home.row()
         entry.write_cap.write_cap()
-        if not (entry.counted or (not path.names and isinstance(path.root, str) and is_top(entry))):
-            raise PathError(f"{path} is only a link or a cap; share it by the path where it lives")
-        return path
-
-    async def from_the_top(self, path: GridPath) -> GridPath:
-        """An alias may stand for a directory inside another of the member's."""
-        await path.entry()
-        trail = await self._grid.aliases.own_trail(path.root) if isinstance(path.root, str) else []
-        if not trail or (not trail[1:] and trail[0].name == path.root):
-            return path
-        return GridPath(self._grid, trail[0].name, (*(entry.name for entry in trail[1:]), *path.names))
+        if not (entry.counted or (not home.names and isinstance(home.root, str) and is_top(entry))):
+            raise PathError(f"{home} is only a link or a cap; share it by the path where it lives")
+        return home
 
     async def _move(self, path: GridPath, links: Choice | None) -> None:
         """Steps 2 and 3."""

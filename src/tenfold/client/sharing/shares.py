@@ -2,9 +2,7 @@
 
 from typing import NamedTuple
 
-from tenfold.client.directory.aliases import is_top
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, finishing
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.trees.nesting import way_down
@@ -104,7 +102,7 @@ class Shares:
         found = [one for one in await each(book.shares, self._describe) if one]
         if place is None:
             return sorted((given for given, _ in found), key=lambda given: given.path)
-        path = await self._giving.from_the_top(self._path(place))
+        path = await self._path(place).at_home() or self._path(place)
         trail = await path.trail()
         caps = {cap.index for entry in trail for cap in entry.caps}
         top = trail[-1].cap
@@ -164,15 +162,8 @@ class Shares:
             return None, None
         try:
             if cap in (await (path := self._grid.path(share.path)).entry()).caps:
-                return cap, path
+                return cap, await path.at_home()
         except (BadInputError, NoSuchEntryError, NotDirectoryError, DeletedError):
             pass
-        for alias in filter(is_top, await self._grid.aliases.entries()):
-            way = await way_down(self._grid, alias.write_cap, cap)
-            if way is not None and all(_is_in_use(edge.entry) for edge in way):
-                return cap, GridPath(self._grid, alias.name, tuple(edge.entry.name for edge in reversed(way)))
-        return cap, None
-
-
-def _is_in_use(entry: Entry) -> bool:
-    return bool(entry.name) and not entry.hidden
+        names = [entry.name for entry in await self._grid.aliases.trail_to(cap)]
+        return cap, GridPath(self._grid, names[0], tuple(names[1:])) if names else None
