@@ -78,9 +78,7 @@ def test_a_followed_folder_is_renewed_by_the_commands_that_change_it(grid, membe
     grid.cli("mv", top / "d/old", top / "private")
     assert [*files_of(member, address)] == ["e/new"]
     (top / "d").unshare()
-    member.links.all()
-    assert not files_of(member, address)
-    assert "'tenfold unshare'" in grid.cli("link", "revoke", address).text
+    assert address not in [link.address for link in member.links.all()]
 
 
 def test_a_followed_folder_is_renewed_by_a_synced_folder(grid, member, top, tmp_path):

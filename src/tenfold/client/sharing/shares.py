@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, finishing
+from tenfold.client.directory.moves.copying_out import Copies
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.trees.nesting import way_down
 from tenfold.client.directory.unshare.outward_links import Choice
@@ -128,6 +129,23 @@ class Shares:
         """What others share with this member. Whatever has just arrived gets its alias."""
         return await self._with_aliases(await self._receiving.receive())
 
+    async def lead_on(self, copies: Copies) -> None:
+        """People keep a share that is moved out of another. Its copy is noted as shared before they get its key."""
+
+        def lead(book: People) -> None:
+            for share in book.shares:
+                if share.cap.index in fresh:
+                    share.lead_to(fresh[share.cap.index])
+
+        fresh: dict[bytes, Cap] = {}
+        for share in (await self._book()).shares:
+            if (copy := copies.get(share.cap.index)) and (path := await self._home_of(copy.cap)):
+                fresh[share.cap.index] = await path.cap_for_people(for_writers=True, force=True)
+        if fresh:
+            book = await self._giving.book.change(lead)
+            moved = rules.shares_of(book, fresh.values())
+            await self._giving.publish(book, [name for share in moved for name in share.people])
+
     async def revive(self) -> bool:
         """After disks have been lost, saves the member's two lists anew, or begins them empty."""
         return any([await self._giving.book.revive(), await accepted_of(self._grid, self._grid.secret).revive()])
@@ -165,5 +183,8 @@ class Shares:
                 return cap, await path.at_home()
         except (BadInputError, NoSuchEntryError, NotDirectoryError, DeletedError):
             pass
+        return cap, await self._home_of(cap)
+
+    async def _home_of(self, cap: Cap) -> GridPath | None:
         names = [entry.name for entry in await self._grid.aliases.trail_to(cap)]
-        return cap, GridPath(self._grid, names[0], tuple(names[1:])) if names else None
+        return GridPath(self._grid, names[0], tuple(names[1:])) if names else None

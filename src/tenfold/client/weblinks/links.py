@@ -121,8 +121,7 @@ class Links:
 
     async def listed(self) -> list[Link]:
         """As `all`, but it changes nothing."""
-        expired = await self._expired(rows := await self._register.rows())
-        return [self._link(row) for row in rows if row not in expired]
+        return [self._link(row) for row in await self._living()]
 
     async def get(self, link: str) -> Link:
         """By its address or its id."""
@@ -142,7 +141,7 @@ class Links:
         for row in rows:
             if row.is_ready and row.followed:
                 await _or_warn(partial(self._renew, row), f"the link to {row.path} may show an older list of files")
-        return rows
+        return await self._living() if any(row.followed for row in rows) else rows
 
     # ---- Making ----
 
@@ -198,13 +197,19 @@ class Links:
                     old = Record.parse(await version.read()).manifest(row.code.key)
             except DeletedError:
                 return
-            files: tuple[Listed, ...] = ()
-            with suppress(DeletedError):  # The folder is gone, or has been unshared.
+            try:
                 files = await contents.followed_in(folder, old.files)
+            except DeletedError:  # It must not take the fresh key, since whoever was removed may have its address.
+                log.warning("the link to %s has ended, since that folder is deleted or has fresh keys", row.path)
+                return await self._end(row)
             if files == old.files:
                 return
             with suppress(ConflictError, DeletedError):
                 await file.replace(self._record(row, replace(old, files=files)), if_version=version.stat.version)
+
+    async def _living(self) -> list[Row]:
+        expired = await self._expired(rows := await self._register.rows())
+        return [row for row in rows if row not in expired]
 
     async def _expired(self, rows: list[Row]) -> list[Row]:
         with suppress(UnavailableError):

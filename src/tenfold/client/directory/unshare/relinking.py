@@ -8,7 +8,10 @@ entries say they were made from. Any writer can say that, so it mends only links
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import chain
 
+from tenfold.client.directory.aliases import is_top
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
@@ -17,6 +20,7 @@ from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trees.walking import Walk, listing
+from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -38,6 +42,7 @@ class Relinking:
         self._earlier: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._linked: set[bytes] = set()
         self._known: list[Link] = []
+        self._tree: set[Cap] = set()
 
     async def prepare(self, walk: Walk) -> None:
         """`walk` has been through the tree."""
@@ -46,7 +51,8 @@ class Relinking:
             self._noted[note.name] = note.cap.index
             self._earlier[bytes.fromhex(note.name.partition("-")[2])].add(note.cap.index)
         self._known = await self._all_aliases()
-        links = [item.entry for item in walk.items] + [entry for _, entry in self._known]
+        self._tree = {item.holder for item in walk.items}
+        links = [item.entry for item in walk.items] + [entry for _, entry in await self._own_links()]
         self._linked = {link.cap.index for link in links if link.cap and not link.counted}
         linked = {item.entry.mark: item.entry.cap for item in walk.items if not item.entry.counted}
         for entry in (item.entry for item in walk.items if item.entry.counted):
@@ -75,7 +81,7 @@ class Relinking:
 
     async def relink(self, links: Iterable[Link]) -> bool:
         """`links` are in directories that have their fresh keys. Returns False if one is no longer where it was."""
-        return all(await each([*links, *await self._all_aliases()], self._relink))
+        return all(await each([*links, *await self._own_links()], self._relink))
 
     async def forget(self) -> None:
         """Every link has been met."""
@@ -93,6 +99,23 @@ class Relinking:
 
     async def _all_aliases(self) -> list[Link]:
         return [(self._aliases, entry) for entry in await self._aliases.entries()] if self._aliases else []
+
+    async def _own_links(self) -> list[Link]:
+        """The aliases, and the links in directories whose keys nobody else has."""
+
+        async def links_in(holder: Directory) -> list[Link]:
+            with suppress(NotFoundError):
+                return [(holder, entry) for entry in await holder.entries()]
+            return []
+
+        found, seen = await self._all_aliases(), {*self._tree, *self.moved.values()}
+        level = [entry for _, entry in found if is_top(entry) and not entry.is_shared]
+        while caps := [cap for entry in level if (cap := entry.cap) and cap.directory and cap not in seen]:
+            seen.update(caps)
+            names = [*chain(*await each([Directory(self._session, cap) for cap in caps], links_in))]
+            found += [name for name in names if not name[1].counted]
+            level = [entry for _, entry in names if not entry.may_be_known]
+        return found
 
     async def _relink(self, link: Link) -> bool:
         holder, entry = link
