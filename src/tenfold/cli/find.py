@@ -6,19 +6,15 @@ import json
 import re
 import sys
 import unicodedata
-from contextlib import suppress
-from functools import partial
 
 from tenfold.cli.options import seconds
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.moves.leaving import HOME
-from tenfold.client.directory.path import GridPath
-from tenfold.errors import DeletedError, TenfoldError
-from tenfold.frontends.name_index import Name, NameIndex
+from tenfold.errors import TenfoldError
+from tenfold.frontends.name_index import NameIndex
 
 MOST_AGE_S = 3600
 
@@ -43,8 +39,6 @@ async def _find(grid: Grid, arguments: argparse.Namespace) -> None:
     if not (entry.cap and entry.cap.directory):
         raise NotDirectoryError(f"{path} is not a directory")
     await (index := NameIndex(grid, entry.cap, path)).update(arguments.max_age)
-    if any(await each(index.dead_links(), partial(_leads_on, path))):
-        await (index := NameIndex(grid, entry.cap, path)).update(0)
     matches = re.compile(fnmatch.translate(_plain(arguments.name))).match
     rows: list[dict[str, str]] = []
     errors: list[TenfoldError] = []
@@ -66,13 +60,6 @@ async def _find(grid: Grid, arguments: argparse.Namespace) -> None:
         )
     if errors:
         raise errors[0]
-
-
-async def _leads_on(top: GridPath, link: tuple[str, Name]) -> bool:
-    """A link to a named share takes the fresh key as this path passes it."""
-    with suppress(DeletedError):
-        return bool((entry := await (top / link[0]).find()) and Name.of(entry) != link[1])
-    return False
 
 
 def _plain(text: str) -> str:

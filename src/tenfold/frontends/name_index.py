@@ -101,9 +101,6 @@ class NameIndex:
                 entered.add(name.directory)
                 stack += [(f"{path}/{one.name}", one) for one in reversed(self._new.listings.get(name.directory, ()))]
 
-    def dead_links(self) -> list[tuple[str, Name]]:
-        return [(path, name) for path, name, _ in self.names() if self._is_dead_link(name)] if self._errors else []
-
     def _is_dead_link(self, name: Name) -> bool:
         return name.is_link and isinstance(self._errors.get(name.directory), DeletedError)
 

@@ -203,7 +203,7 @@ class Unsharing:
         cap = top[0].entry.write_cap
         with preparing():
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
-            await self._links.prepare(walk)
+            await self._links.prepare([name.entry for name in top], walk)
             if not self._choice:
                 await outward_links.refuse_any(self._session, cap, walk)
             await _count_removed(self._session, walk)
@@ -227,8 +227,6 @@ class Unsharing:
                 raise
             if self._refusal:
                 raise self._refusal
-            if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
-                await self._links.forget()
             for entry in left:
                 if entry.cap in self._refused:
                     raise self._refused[entry.cap]
@@ -340,7 +338,6 @@ class Unsharing:
                 if legacy_marks.is_half_renamed(old):
                     await legacy_renames.turn(holder, old)
             former = [*former, *_caps(names)]
-            await self._links.expect(former, new)
             if self._heirs and await self._heirs.announce(former, new, is_given=any(old.is_given for _, old in names)):
                 names = [Name(holder, await holder.edit(partial(_note_given, old))) for holder, old in names]
             with self._session.trash.sparing(entry.write_cap):
