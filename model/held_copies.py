@@ -158,6 +158,24 @@ class Group:
                 found.setdefault(header, [lie] * liars).append(hold.nights)
         return found
 
+    def testimony(self, asker, file, silent):
+        """Rule 5, for any version. The liars list all the later ones as having always been there, and no other."""
+        others = (server for server in self.servers if server is not asker and server not in silent)
+        honest = [{one.version: hold.nights for one, hold in server.versions(file).items()} for server in others]
+        known = {version for listed in honest for version in listed}
+
+        def about(header):
+            lies = {version: vouching.since(0) for version in known if version > header.version}
+            return [*honest, *[lies] * LIARS]
+
+        return about
+
+    def release(self, holder, file, said):
+        whole = {one.version for one, hold in holder.versions(file).items() if not hold.missing}
+        by, held = None if self.without == "whole-first" else whole, holder.shelf.get(file, {})
+        left = {one: vouching.before(held[one].nights, vouching.outlived(one.version, said(one), by)) for one in held}
+        holder.shelf[file] = {one: held[one]._replace(nights=nights) for one, nights in left.items() if nights.last}
+
     def lost_chunks(self, header, silent=()):
         """Those of which fewer than three different shares are in reach, under any version."""
         having = [(one.slot, self.served(one, header)) for one in self.servers if one not in silent]
@@ -232,7 +250,10 @@ class Group:
 
     def rebuild(self, holder, file, silent):
         is_done = True
-        for header, listed in self.lists(holder, file, silent, self.world.lie()).items():
+        found, said = self.lists(holder, file, silent, self.world.lie()), self.testimony(holder, file, silent)
+        self.release(holder, file, said)
+        for header, listed in found.items():
+            listed = [vouching.before(one, vouching.outlived(header.version, said(header))) for one in listed]
             if holder.state(file).copy(header.id, holder.slot):
                 is_done &= self.date(holder, header, listed, silent)
             is_done &= self.adopt(holder, header, listed, silent)
@@ -307,11 +328,14 @@ class Group:
         if self.without != "synced":
             heir.sync()
         for file in sorted(giver.files()):
-            lists = self.lists(giver, file, silent, NO_NIGHTS)
+            lists, said = self.lists(giver, file, silent, NO_NIGHTS), self.testimony(giver, file, silent)
+            ends = {header: vouching.outlived(header.version, said(header)) for header in lists}
+            lists = {header: [vouching.before(one, ends[header]) for one in lists[header]] for header in lists}
             whole = {header: hold.nights for header, hold in heir.versions(file).items() if not hold.missing}
             is_owing = self.lacks_todays(heir, giver, file)
             for header, own in giver.versions(file).items():
-                owed = vouching.owed(own.nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
+                nights = vouching.before(own.nights, vouching.outlived(header.version, said(header)))
+                owed = vouching.owed(nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
                 taken = whole.get(header, NO_NIGHTS)
                 is_excused = {"passed-day": heir.state(file).copy(header.id, heir.slot), "room": heir.is_full}
                 if vouching.falls_short(taken, owed, giver.now_s) and not is_excused.get(self.without):

@@ -61,6 +61,7 @@ RULES = {
     "room": "and while its successor has no room",
     "silence": "and while silent servers may list a version",
     "older-copies": "it keeps an older copy until its successor has the later versions that are held",
+    "whole-first": "a holder frees an outlived copy only if it has all of the version that outlived it",
     "pooled": "a held version's chunks are fetched under whichever version a former holder has them",
 }
 

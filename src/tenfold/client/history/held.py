@@ -18,7 +18,7 @@ from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.kept import Lists, Offer
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file import holding
+from tenfold.protocol.file import holding, vouching
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.wire.history_messages import Listed
@@ -74,7 +74,18 @@ class HeldLists(Lists):
         """Those on which four agree."""
         if len(spans := self._spans(version)) <= LIARS:
             return NO_NIGHTS
-        return Nights(sorted(one.first for one in spans)[LIARS], sorted(one.last for one in spans)[-LIARS - 1])
+        nights = Nights(sorted(one.first for one in spans)[LIARS], sorted(one.last for one in spans)[-LIARS - 1])
+        return vouching.before(nights, self.outlived(version))
+
+    def outlived(self, version: bytes) -> int:
+        return vouching.outlived(self.numbered(version), self._witnesses_lists())
+
+    def is_denied(self, header: Header, night: int) -> bool:
+        """Whether four had only later versions then, as they have once a later one's notice has come."""
+        return sum(one <= night for one in vouching.denials(header.version, self._witnesses_lists())) > LIARS
+
+    def _witnesses_lists(self) -> list[vouching.Testimony]:
+        return [self.testimony[key] for key in self.witnesses if key in self.testimony]
 
     def is_only_held(self, version: bytes) -> bool:
         listers = self.offers[version].by_server.values()
@@ -147,6 +158,9 @@ async def as_of(own: list[Revision], night: int) -> list[Revision]:
             raise UnlistedError(why)
         return [replace(one, contested=why) for one in own]
     at, own = own.index(chosen), own.copy()
+    below = {one.header.id for one in had[: had.index(chosen)] if not lists.is_denied(one.header, night)}
+    if not why and any(one.header.parent in below for one in own[at + 1 : at + 2]):
+        why = "a save that was under way at that midnight may have failed"
     own[at] = replace(chosen, gap_us=None, unsure_us=None, disputed_us=None, is_gone=False, contested=why)
     return [
         replace(one, time_us=(min if place <= at else max)(one.time_us, night_us + place - at))

@@ -5,7 +5,8 @@
 2. Days go by the holder's clock. Within an hour of midnight the day that the writer signed chooses between the two, so
    that all holders hold the same version of a busy file. A false day shifts midnight by that hour at most.
 3. A device signs the day of its holders' median time, or a later one that it has just read. So a directory's version
-   never names a file that counts as younger.
+   never names a file that counts as younger. It asks for that time before its first save, and signs an upload again
+   if the day has changed before the commit.
 4. A version from before history is held even on the day on which it came, since nothing else would keep it.
 5. Holds never give way, and their owner pays for them. Files and all earlier versions stay under one *ceiling*.
    `server/history/ceiling.py` refuses the saves that would pass it.
@@ -31,6 +32,8 @@ HOLD_DAYS = 8
 HOLD_S = HOLD_DAYS * DAY_S + 2 * SLACK_S
 """From a midnight. A thief can come 26 hours after it and leave no later one, and the member then has seven days."""
 _DAY_BYTES = 2
+NOT_YET = 1 << 30
+"""The day of a copy that came too late to be acknowledged, and is not known to be saved. It sees no midnight."""
 
 
 class Nights(NamedTuple):
@@ -109,10 +112,21 @@ def day_of(header: Header, now_s: int) -> int:
 
 
 def dated(old: FileState, new: FileState, now_s: int) -> FileState:
-    """With a day on each copy that has just come. Another share of the same version passes its day on."""
+    """With a day on each copy that has just come. Another share of the same version passes its day on.
+
+    One that comes beneath a higher claim counts only once it is shown to be saved, or has replaced all before it.
+    Four honest holders have acknowledged any saved version, so they gave it its day, whatever is signed later.
+    """
     copies, days = new.copies, {copy.header.id: copy.day for copy in old.copies}
     for at, copy in enumerate(copies):
-        if not copy.day and (day := days.get(copy.header.id, day_of(copy.header, now_s))):
+        if 0 < copy.day < NOT_YET:
+            continue
+        header, day = copy.header, copy.day or days.get(copy.header.id)
+        if day is None or day == NOT_YET:
+            is_outbid = day == NOT_YET or new.claimed > header.sequence
+            is_shown = header.version == (floor := new.floor()) or (not at and header.version > floor)
+            day = NOT_YET if is_outbid and not is_shown else day_of(header, now_s)
+        if day != copy.day:
             copies = *copies[:at], replace(copy, day=day), *copies[at + 1 :]
     return new if copies is new.copies else replace(new, copies=copies)
 
@@ -139,7 +153,7 @@ def is_held(copy: Copy, newer: Header, day: int) -> bool:
     """Rules 1 and 4, if that version replaces the copy on that day. A day far ahead came from a wrong clock."""
     header = copy.header
     is_from_before = not (header.history or Tag.DAY in header.tags) and Tag.DAY in newer.tags
-    return not header.deleted and (is_from_before or not day <= copy.day <= day + 1)
+    return not (header.deleted or copy.day == NOT_YET) and (is_from_before or not day <= copy.day <= day + 1)
 
 
 def nights_of(copy: Copy, after: FileState, day: int) -> Nights:

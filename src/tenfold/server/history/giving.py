@@ -137,7 +137,8 @@ class Giver:
             return []
         (lists, silent), found = await self._survey(index), []
         for version in short:
-            owed = vouching.owed(own[version], lists.listed(version.id), silent)
+            nights = vouching.before(own[version], vouching.outlived(version, lists.testimony.values()))
+            owed = vouching.owed(nights, lists.listed(version.id), silent)
             is_excused = self._has_other_slot(index) and self._is_firm(lists, view, version.id, owed)
             if self._falls_short(taken.get(version.id, NO_NIGHTS), owed) and not is_excused:
                 found.append(version)

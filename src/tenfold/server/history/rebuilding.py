@@ -22,15 +22,16 @@ from tenfold.base.waiting import together
 from tenfold.format import chunks
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Refusal
-from tenfold.format.statements import Header
+from tenfold.format.statements import Header, Version
 from tenfold.format.tree import EMPTY, Node
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import MiscodedError, decoded
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.kept import KeptFetcher, Offer
-from tenfold.protocol.file import accept, danger, keeping
+from tenfold.protocol.file import accept, danger, keeping, vouching
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.file.holding import Nights
 from tenfold.protocol.file.keeping import Ending, Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
@@ -168,6 +169,7 @@ class Rebuilder:
             await self._read_again(lists)
         needless = await self._intake.decide(lists)
         await self._dating.widen(lists)
+        await self._release_outlived(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
@@ -188,6 +190,26 @@ class Rebuilder:
         if lists.arrivals_s:
             self._adopt_arrivals(lists, await KeptList.read(self._shares, index))
         return result
+
+    async def _release_outlived(self, lists: VouchedLists) -> None:
+        """Rule 5 of `vouching.py`."""
+        state, own = await self._store.load(lists.index), await KeptList.read(self._shares, lists.index)
+        held = self._holds.unshelved(lists.index)
+        whole = {copy.header.version for copy in (*state.copies, *(copy for copy, _ in held)) if not copy.missing}
+        whole |= {Version(entry.kept.sequence, entry.kept.id) for entry in own.whole()}
+
+        def left(one: Kept) -> Nights:
+            version, said = Version(one.sequence, one.id), lists.testimony.values()
+            return vouching.before(one.nights, one.nights.last and vouching.outlived(version, said, whole))
+
+        versions = *(Kept.of(copy.header, *ending) for copy, ending in held), *(entry.kept for entry in own.entries)
+        if any(left(one) != one.nights for one in versions):
+            async with KeptList.changing(self._shares, lists.index) as kept:
+                await self._settler.settle(kept)
+                for entry in kept.entries.copy():
+                    kept.release(entry, left(entry.kept))
+                await kept.tidy(keeping.erased_below(state))
+            self._holds.sync_soon()
 
     def _adopt_arrivals(self, lists: VouchedLists, own: KeptList) -> None:
         """Holders that list no version have yet to be refilled, and so contradict nothing."""

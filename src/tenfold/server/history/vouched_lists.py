@@ -1,6 +1,6 @@
 """What other servers hold of one file, and for which midnights. `protocol/file/vouching.py` has the rules."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from functools import partial
 
 from msgspec.structs import replace
@@ -41,7 +41,8 @@ class VouchedLists(Lists):
         return super().agrees(key, reply)
 
     def listed(self, version: bytes) -> list[Nights]:
-        return [one.nights for one in self.holds[version].by_server.values()] if version in self.holds else []
+        listers, night = self.holds[version].by_server if version in self.holds else {}, self.outlived(version)
+        return [vouching.before(one.nights, night) for one in listers.values()]
 
     def vouched(self, version: bytes) -> Nights:
         return vouching.vouched(self.listed(version))
@@ -59,12 +60,19 @@ class VouchedLists(Lists):
         offers = (found[version] for found in (self.holds, self.offers) if version in found)
         return Offer(version, {key: one for offer in offers for key, one in offer.by_server.items()}, self.asked_s)
 
-    async def gather_holds(self, also: Iterable[bytes], former: Iterable[bytes]) -> None:
+    def _is_disputed(self) -> bool:
+        """Whether some server had only later versions at a midnight for which a version would be adopted."""
+        lasts = ((one, self.to_adopt(one).last) for one in self.holds)
+        return any(vouching.denials(self.numbered(one), self.testimony.values())[0] <= n for one, n in lasts if n)
+
+    async def gather_holds(self, also: Collection[bytes], former: Collection[bytes]) -> None:
         """Waits for the last holders too, if their answers could add a midnight.
 
         If one to three list a midnight, the rest of the four may be stand-ins that have handed their slots back. Each
         offers its copy only to its own successor, so all `former` holders are asked.
         """
+        if self._is_disputed():
+            await self.ask_all((*self.holders.servers, *also, *former))
         if any(vouching.falls_short(self.vouched(one), self.possible(one), self.asked_s) for one in self.holds):
             await self.ask_all((*self.holders.servers, *also))
         listed = ((self.vouched(one), nights) for one in self.holds for nights in set(self.listed(one)))
