@@ -1,4 +1,4 @@
-"""`tenfold revive`, for a file, a tree or the member's aliases."""
+"""`tenfold revive`, for a file, a tree or the member's own lists."""
 
 import argparse
 from contextlib import suppress
@@ -7,6 +7,7 @@ from dataclasses import replace
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
+from tenfold.client.api.own_lists import revive_all, revive_trash_lists
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.links.recounting import name_arrivals
 from tenfold.client.directory.path import GridPath
@@ -31,7 +32,7 @@ _ANEW = {CHANGE_LOG: b"", LEASE: b"\0"}
 
 def add_revive(parser: argparse.ArgumentParser) -> None:
     parser.epilog = "This gives up whatever was saved after the version that is left, even if its servers return."
-    parser.add_argument("cap", metavar="CAP", nargs="?", help=f"{PLACE} (default: your list of aliases)")
+    parser.add_argument("cap", metavar="CAP", nargs="?", help=f"{PLACE} (default: aliases, shares and links)")
     parser.add_argument("file", metavar="FILE", nargs="?", help="the content (default: what get --salvage gives)")
     parser.add_argument("-r", "-R", "--recursive", action="store_true", help="also all that you may change under CAP")
     on_grid(parser, _revive)
@@ -41,9 +42,7 @@ async def _revive(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.recursive and (arguments.cap is None or arguments.file is not None):
         raise BadInputError("-r takes a CAP and no FILE")
     if arguments.cap is None:
-        revived = await grid.aliases.revive()
-        revived |= await _lists(grid)
-        revived |= await grid.shares.revive()
+        revived = await revive_all(grid)
     else:
         path = grid.path(arguments.cap)
         entry = await _reach(grid, path)
@@ -85,7 +84,7 @@ async def _one(grid: Grid, cap: Cap, role: str = "") -> bool:
     if role in _ANEW:
         return await grid.file(cap).revive(_ANEW[role])
     with progress_bar() as progress:
-        is_list = role in (TRASH, STRAYS, _LIST)
+        is_list = role in (TRASH, STRAYS)
         revived = await (revive_or_begin(grid, cap) if is_list else grid.file(cap).revive(progress=progress))
     if revived and cap.directory:
         await name_arrivals(grid, cap.write_cap())
@@ -109,11 +108,6 @@ async def _if_made(grid: Grid, cap: Cap, role: str = "") -> bool:
             await raise_if_absent(grid, cap)
             raise
     return False
-
-
-async def _lists(grid: Grid) -> bool:
-    """The member's other lists, on which every removal and every unsharing depends."""
-    return any([await _if_made(grid, cap, _LIST) for cap in grid.trash.lists])
 
 
 async def _tree(grid: Grid, top: Entry) -> None:
@@ -140,7 +134,7 @@ async def _tree(grid: Grid, top: Entry) -> None:
         return part.label not in errors
 
     try:
-        await _lists(grid)
+        await revive_trash_lists(grid)
     except TenfoldError as error:
         note(Part((), top, _LIST), error)
     await visit_parts(grid, top, visit, note, 1)

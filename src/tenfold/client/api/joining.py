@@ -12,10 +12,11 @@ from pathlib import Path
 
 from tenfold.admin.census import Census
 from tenfold.client.api.grid import Grid, connect
+from tenfold.client.api.own_lists import begin_all
 from tenfold.client.api.rekeying import follow_aliases
 from tenfold.client.api.usage import own_usage, usage_of
 from tenfold.client.directory.moves.leaving import HOME
-from tenfold.client.directory.stored.asking import is_unmade
+from tenfold.client.directory.stored.asking import Presence, is_unmade, presence
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import Keys, check_unused, read_roster
@@ -83,6 +84,7 @@ async def begin_as_member(home: Path, *, anew: bool = False) -> bool:
             if not (anew or await _mark_invitation(grid, keys)) and await is_unmade(grid.aliases.directory.file):
                 raise UsedInvitationError
             await grid.aliases.make(new_secret=True)
+            await begin_all(grid)
             with suppress(TenfoldError):  # Whoever misses it is told how to make it.
                 await grid.aliases.provide(HOME)
             with suppress(TenfoldError):
@@ -105,7 +107,7 @@ async def _mark_invitation(grid: Grid, keys: Keys) -> bool:
     """Returns whether the marker is this device's."""
     file, mine = grid.file(_marker(keys)), tagged_hash("joining-claim", keys.secret)
     try:
-        if await is_unmade(file):
+        if await presence(file) in (Presence.ABSENT, Presence.UNKNOWN):  # Lost disks leave some usage behind.
             if (await own_usage(grid.peers)).used_bytes:
                 return False
             await grid.create(mine, cap=_marker(keys), history=False)

@@ -30,6 +30,7 @@ from msgspec.structs import replace
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid, connect
+from tenfold.client.api.own_lists import leave_all
 from tenfold.client.directory.aliases import Aliases, is_top
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.shortages.overdraft import making
@@ -39,7 +40,7 @@ from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside, weaken_removed
 from tenfold.client.history.names import Names
 from tenfold.client.history.roots import aside_name
-from tenfold.client.sharing.after_theft import accepted_grants, end_grants
+from tenfold.client.sharing.after_theft import accepted_grants
 from tenfold.client.sharing.receiving import Receiving
 from tenfold.config.device import load_device
 from tenfold.config.keys import KEYS_FILE, Keys
@@ -149,8 +150,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
     if device.keys.lists_seed != device.keys.device_seed:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
-            await end_grants(grid, grid.secret, moved.lists_secret)
-            await _revoke_links(grid)  # Once the list has moved, a repeat no longer comes here.
+            await leave_all(grid, moved.lists_secret)  # Once the aliases have moved, a repeat no longer comes here.
             is_unread = not await _move_list(grid, moved)
             write_record(notes, progress := replace(progress, unread_list=grid.secret * is_unread))
         write_record(home / KEYS_FILE, moved)
@@ -204,14 +204,6 @@ async def _read_again(grid: Grid, progress: _Progress) -> None:
         progress.add(cap for entry in alive for cap in (entry.cap, entry.next_cap))
     await old.file.delete(if_version=version or None)
     progress.unread_list = b""
-
-
-async def _revoke_links(grid: Grid) -> None:
-    """The thief has their keys, and their list does not move. A thief can spoil that, so a failure stops nothing."""
-    try:
-        await grid.links.revoke_all()
-    except TenfoldError as error:
-        log.warning("some of your links may work until they expire, or a gateway's host blocks them: %s", error)
 
 
 async def _still_open(grid: Grid, progress: _Progress, failures: dict[str, str]) -> dict[str, str]:

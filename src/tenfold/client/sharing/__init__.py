@@ -10,5 +10,6 @@ themselves.
 | `rules.py` | What each command does to the list of people, and what follows for the grants. Pure |
 | `giving.py` | The owner's steps, and why they can be cut off anywhere |
 | `receiving.py` | Accepting a code, and keeping aliases up to date |
+| `reviving.py`, `after_theft.py` | What becomes of the lists and grants after lost disks, and after a theft |
 | `shares.py` | `Grid.shares`, which front ends call |
 """

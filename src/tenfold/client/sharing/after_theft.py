@@ -15,11 +15,8 @@ from tenfold.format.caps import Cap, parse_cap
 log = logging.getLogger(__name__)
 
 
-async def end_grants(session: Session, old_secret: bytes, new_secret: bytes) -> None:
-    def take_over(accepted: Accepted) -> None:
-        accepted.grants = grants | accepted.grants
-
-    books = await people_of(session, old_secret).every_version()
+async def end_grants(session: Session) -> None:
+    books = await people_of(session, session.secret).every_version()
     for grant, name in {person.grant_text: name for book in books for name, person in book.people.items()}.items():
         try:
             await session.file(parse_cap(grant)).delete(missing_ok=True, itself=True)
@@ -28,7 +25,13 @@ async def end_grants(session: Session, old_secret: bytes, new_secret: bytes) -> 
     for share in next((book.shares for book in reversed(books) if book.shares), []):
         people = ", ".join(f"{name!r} ({access})" for name, access in share.people.items())
         log.warning("%r was shared with %s; 'tenfold share add' gives each a new code", share.path, people)
-    lists = await accepted_of(session, old_secret).every_version()
+
+
+async def carry_accepted(session: Session, new_secret: bytes) -> None:
+    def take_over(accepted: Accepted) -> None:
+        accepted.grants = grants | accepted.grants
+
+    lists = await accepted_of(session, session.secret).every_version()
     if grants := {cap: ids for accepted in lists for cap, ids in accepted.grants.items()}:
         await accepted_of(session, new_secret).change(take_over)
 

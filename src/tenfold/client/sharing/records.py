@@ -1,29 +1,21 @@
 """A member's list of people, their list of the grants that they have accepted, and a grant. Each is a file of JSON."""
 
 import logging
-from collections.abc import Callable
 from contextlib import suppress
-from copy import deepcopy
 from functools import lru_cache
-from typing import Annotated, Generic, Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct, field
 
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.shortages.overdraft import Sections, making, overdrawing
-from tenfold.client.read.snapshot import Snapshot
-from tenfold.client.write.draft import Draft
+from tenfold.client.directory.stored_list import StoredList
 from tenfold.config.codes import decode_code, encode_code, is_code
 from tenfold.errors import (
     BadInputError,
-    BygoneError,
-    DeletedError,
     NotFoundError,
     RefusedError,
     TenfoldError,
-    UnavailableError,
-    UnvouchedError,
 )
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap, parse_cap
 from tenfold.format.crypto import tagged_hash
@@ -31,7 +23,6 @@ from tenfold.format.crypto import tagged_hash
 log = logging.getLogger(__name__)
 
 FORMAT = 1
-MOST_BYTES = 1 << 22
 ID_BYTES = 8
 _CODE_START = b"share\1"
 
@@ -115,26 +106,30 @@ class Accepted(_Versioned):
 R = TypeVar("R", People, Grant, Accepted)
 
 
-class _Unchanged(Exception):
-    """Ends an edit without a save."""
-
-
-class Record(Generic[R]):
-    """One of these files. Until it is made, it counts as empty."""
+class Record(StoredList[R]):
+    """One of these files."""
 
     def __init__(self, session: Session, cap: Cap, kind: type[R]) -> None:
-        self.file = session.file(cap)
+        super().__init__(session, cap, "a list of shares")
         self._kind: type[R] = kind
 
-    async def read(self) -> R:
-        try:
-            return await self.file.look(self._parse)
-        except DeletedError:
-            raise
-        except UnvouchedError:
-            raise BygoneError("a list of shares", "'tenfold revive' with no argument") from None
-        except NotFoundError:
+    def decode(self, raw: bytes) -> R:
+        if not raw:
             return self._kind()
+        with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+            if msgspec.json.decode(raw, type=_Versioned).format != FORMAT:
+                raise RefusedError("a list of shares needs a newer release of Tenfold")
+            return msgspec.json.decode(raw, type=self._kind)
+        raise RefusedError("a list of shares cannot be decoded")
+
+    def encode(self, value: R) -> bytes:
+        if isinstance(value, People):
+            value.serial += 1
+        return msgspec.json.encode(value)
+
+    @property
+    def is_derived(self) -> bool:
+        return self._kind is Grant
 
     async def every_version(self) -> list[R]:
         """Those that can be read of the held ones and the current one, oldest first."""
@@ -142,65 +137,12 @@ class Record(Generic[R]):
         try:
             for version in await self.file.past._replace(with_held=True).known():
                 with suppress(TenfoldError), version.fetching():
-                    found.append(await self._parse(version.snapshot))
+                    found.append(await self.parse(version.snapshot))
         except NotFoundError:
             pass
         except TenfoldError as error:
             log.warning("a list of your shares could not be read: %s", error)
         return found
-
-    async def change(self, function: Callable[[R], object]) -> R:
-        """Returns what it has become. `function` changes it in place, and runs again if another device saves first."""
-        outcome = self._kind()
-
-        async def save(sections: Sections) -> None:
-            async def edit(draft: Draft) -> None:
-                nonlocal outcome
-                before = await self._parse(draft)
-                function(outcome := deepcopy(before))
-                if outcome == before and draft.size:
-                    raise _Unchanged
-                if isinstance(outcome, People):
-                    outcome.serial += 1
-                if len(raw := msgspec.json.encode(outcome)) > MOST_BYTES:
-                    raise RefusedError("the list of shares is full")
-                await draft.truncate(0)
-                await draft.write(0, raw)
-                draft.sections |= sections
-
-            with suppress(_Unchanged):
-                await self.file.edit(edit, keep_base=False)
-
-        try:
-            await overdrawing(save)
-        except NotFoundError:
-            await self.read()
-            await self.make()
-            await overdrawing(save)
-        return outcome
-
-    async def make(self) -> bool:
-        return await making(lambda sections: self.file.create(b"", None, new_key=False, sections=sections))
-
-    async def revive(self) -> bool:
-        """As `File.revive`. One of which nothing is left begins empty."""
-        try:
-            await self.read()
-            return False
-        except BygoneError:
-            with suppress(UnavailableError):
-                return await self.file.revive()
-            return await self.file.revive(b"")
-
-    async def _parse(self, version: Snapshot | Draft) -> R:
-        if not version.size:
-            return self._kind()
-        with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-            raw = await version.read(0, min(version.size, MOST_BYTES))
-            if msgspec.json.decode(raw, type=_Versioned).format != FORMAT:
-                raise RefusedError("a list of shares needs a newer release of Tenfold")
-            return msgspec.json.decode(raw, type=self._kind)
-        raise RefusedError("a list of shares cannot be decoded")
 
 
 def people_of(session: Session, secret: bytes) -> Record[People]:

@@ -11,7 +11,7 @@ from tenfold.client.directory.unshare.outward_links import Choice
 from tenfold.client.sharing import rules
 from tenfold.client.sharing.giving import Giving, person_named
 from tenfold.client.sharing.receiving import Offer, Receiving, living_cap
-from tenfold.client.sharing.records import Access, People, Share, accepted_of, code_for, grant_in
+from tenfold.client.sharing.records import Access, People, Share, code_for, grant_in
 from tenfold.errors import BadInputError, DeletedError
 from tenfold.format.caps import Cap, WriteCap
 
@@ -145,10 +145,6 @@ class Shares:
             book = await self._giving.book.change(lead)
             moved = rules.shares_of(book, fresh.values())
             await self._giving.publish(book, [name for share in moved for name in share.people])
-
-    async def revive(self) -> bool:
-        """After disks have been lost, saves the member's two lists anew, or begins them empty."""
-        return any([await self._giving.book.revive(), await accepted_of(self._grid, self._grid.secret).revive()])
 
     def _path(self, place: Place) -> GridPath:
         return place if isinstance(place, GridPath) else self._grid.path(place)

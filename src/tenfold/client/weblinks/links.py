@@ -16,6 +16,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import PathError, finishing, preparing
 from tenfold.client.directory.path import GridPath, Paths
+from tenfold.client.directory.shortages.remnants import delete_even_if_lost, is_lost
 from tenfold.client.weblinks import contents
 from tenfold.client.weblinks.register import Register, Row
 from tenfold.client.weblinks.renewing import Renewing
@@ -101,15 +102,16 @@ class Links:
         name = place.name or (place.root if isinstance(place.root, str) else "files" if cap.directory else "file")
         row = Row(secret, str(place), name, cap.directory, await self._now_s() + lasts_s + _DAY_S, most_bytes, follow)
         row = replace(row, copies=0 if follow else len(files))
-        await self._free_expired(await self._register.rows())
+        await self._free_expired(await self._register.read())
         try:
             with preparing():
-                await self._register.change(lambda rows: [*rows, row])
+                await self._register.add(row)
                 ready, listed = await (self._follow(place, row) if follow else self._copy(place, files, row))
                 ready = replace(ready, expires_s=await self._now_s() + lasts_s, is_ready=True)
                 record = self._record(ready, Manifest(row.name, cap.directory, listed))
                 await member.file(row.record).create(record, None, new_key=True, shared=True, history=False)
-                await self._register.change(partial(_finished, ready))
+                if not await self._register.update(ready):
+                    raise RefusedError("the link was revoked before it was finished")
         except BaseException:
             member.chores.start(row.record, "", partial(self._end, row))
             raise
@@ -133,11 +135,23 @@ class Links:
         return self._link(row)
 
     async def revoke_all(self) -> None:
-        await each(await self._register.rows(), self._end, _COPIES_AT_ONCE)
+        await each(await self._register.read(), self._end, _COPIES_AT_ONCE)
+
+    async def revive(self) -> bool:
+        """After lost disks. A link that was hit is ended: what is left of it may be from before it was revoked."""
+
+        async def end_if_hit(row: Row) -> bool:
+            if is_hit := any(await each(row.files if row.is_ready else (), partial(is_lost, self._member))):
+                await self._end(row)
+                log.warning("the link to %s was on lost disks, and has ended; make a new one", row.path)
+            return is_hit
+
+        is_revived = await self._register.revive()
+        return any([await end_if_hit(row) for row in await self._register.read()]) or is_revived
 
     async def renew(self) -> list[Row]:
         """Returns the rows that have not expired."""
-        rows = await self._free_expired(await self._register.rows())
+        rows = await self._free_expired(await self._register.read())
         for row in rows:
             if row.is_ready and row.followed:
                 await _or_warn(partial(self._renew, row), f"the link to {row.path} may show an older list of files")
@@ -208,7 +222,7 @@ class Links:
                 await file.replace(self._record(row, replace(old, files=files)), if_version=version.stat.version)
 
     async def _living(self) -> list[Row]:
-        expired = await self._expired(rows := await self._register.rows())
+        expired = await self._expired(rows := await self._register.read())
         return [row for row in rows if row not in expired]
 
     async def _expired(self, rows: list[Row]) -> list[Row]:
@@ -224,17 +238,17 @@ class Links:
 
     async def _end(self, row: Row) -> None:
         async def delete(cap: WriteCap) -> None:
-            await self._member.file(cap).delete(missing_ok=True)
+            await delete_even_if_lost(self._member, cap)
             self._member.chores.progress += 1
 
         await delete(row.record)
         with finishing("the link no longer opens, but is not freed yet; revoke it again"):
             await each(map(row.copy, range(row.copies)), delete)
-            await self._register.change(lambda rows: [one for one in rows if one.secret != row.secret])
+            await self._register.drop(row)
 
     async def _row(self, text: str) -> Row:
         code = None if _ID.fullmatch(text := text.strip().lower()) else Code.parse(text)
-        for row in await self._register.rows():
+        for row in await self._register.read():
             if text == _id(row) or code == row.code:
                 return row
         raise BadInputError("that is not one of your links, or it has ended")
@@ -249,17 +263,11 @@ class Links:
 
     async def _now_s(self) -> int:
         """By the servers, so that one device's wrong date frees no link."""
-        return await self._member.servers_clock.now_us(self._register.cap.index) // 10**6
+        return await self._member.servers_clock.now_us(self._register.file.cap.index) // 10**6
 
 
 def _id(row: Row) -> str:
     return row.record.index[:5].hex()
-
-
-def _finished(ready: Row, rows: list[Row]) -> list[Row]:
-    if not any(row.secret == ready.secret for row in rows):
-        raise RefusedError("the link was revoked before it was finished")
-    return [ready if row.secret == ready.secret else row for row in rows]
 
 
 async def _or_warn(work: Callable[[], Awaitable[None]], otherwise: str) -> None:

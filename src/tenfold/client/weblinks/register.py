@@ -4,13 +4,11 @@ A link is listed before anything is stored for it, and unlisted after all that i
 listed secret. So wherever a device dies, another can revoke the link and free its copies.
 """
 
-from collections.abc import Callable
-from contextlib import suppress
-
 import msgspec
 
 from tenfold.client.directory.session import Session
-from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, vouched
+from tenfold.client.directory.stored_list import StoredList
+from tenfold.errors import BadInputError, RefusedError, TenfoldError
 from tenfold.format.caps import ReadCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.weblink import LINK_KEY_BYTES, Code
@@ -45,37 +43,45 @@ class Row(msgspec.Struct, frozen=True):
     def followed(self) -> ReadCap | None:
         return ReadCap(self.folder, directory=True) if self.folder else None
 
+    @property
+    def files(self) -> list[WriteCap]:
+        """All that is stored for it."""
+        return [self.record, *map(self.copy, range(self.copies))]
+
     def copy(self, number: int) -> WriteCap:
         return WriteCap(tagged_hash("link-copy", self.secret + number.to_bytes(4))).without_history()
 
 
-class Register:
+class Register(StoredList[list[Row]]):
     def __init__(self, session: Session, secret: bytes) -> None:
         if not secret:
             raise BadInputError("this device has no secret, so it cannot keep links")
-        self._session, self.cap = session, WriteCap(tagged_hash("links", secret)).without_history()
+        super().__init__(session, WriteCap(tagged_hash("links", secret)).without_history(), "your list of links")
 
-    async def rows(self) -> list[Row]:
-        with suppress(NotFoundError), vouched():
-            return _decoded(await self._session.file(self.cap).read())
-        return []
-
-    async def change(self, function: Callable[[list[Row]], list[Row]]) -> None:
-        def changed(raw: bytes) -> bytes:
-            return _FORMAT + msgspec.msgpack.encode(function(_decoded(raw)))
-
-        file = self._session.file(self.cap)
+    def decode(self, raw: bytes) -> list[Row]:
+        if raw[:1] not in (b"", _FORMAT):
+            raise RefusedError("your list of links needs a newer release of Tenfold")
         try:
-            await file.update(changed)
-        except NotFoundError:
-            await file.create(b"", None, new_key=False, history=False)
-            await file.update(changed)
+            return msgspec.msgpack.decode(raw[1:], type=list[Row]) if raw else []
+        except msgspec.DecodeError as error:
+            raise TenfoldError(f"your list of links is damaged: {error}") from None
 
+    def encode(self, value: list[Row]) -> bytes:
+        return _FORMAT + msgspec.msgpack.encode(value)
 
-def _decoded(raw: bytes) -> list[Row]:
-    if raw[:1] not in (b"", _FORMAT):
-        raise RefusedError("your list of links needs a newer release of Tenfold")
-    try:
-        return msgspec.msgpack.decode(raw[1:], type=list[Row]) if raw else []
-    except msgspec.DecodeError as error:
-        raise TenfoldError(f"your list of links is damaged: {error}") from None
+    async def add(self, row: Row) -> None:
+        await self.change(lambda rows: rows.append(row))
+
+    async def update(self, row: Row) -> bool:
+        """Returns False if the link is no longer listed."""
+
+        def update(rows: list[Row]) -> None:
+            rows[:] = [row if one.secret == row.secret else one for one in rows]
+
+        return row in await self.change(update)
+
+    async def drop(self, row: Row) -> None:
+        def drop(rows: list[Row]) -> None:
+            rows[:] = [one for one in rows if one.secret != row.secret]
+
+        await self.change(drop)

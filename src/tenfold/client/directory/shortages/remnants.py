@@ -1,5 +1,7 @@
 """Reviving what must work again even if lost disks have left too little of it to read."""
 
+from contextlib import suppress
+
 from tenfold.client.api import health
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.session import Session
@@ -27,6 +29,51 @@ async def revive_or_begin(session: Session, cap: Cap) -> bool:
         if not (found.bygone and found.shares < NEEDED_SHARES):
             raise
     return await revive_empty(session, cap)
+
+
+async def revive_if_made(session: Session, cap: Cap) -> bool:
+    """For a list that is made when it is first needed."""
+    with suppress(NotFoundError):
+        return await revive_or_begin(session, cap)
+    return False
+
+
+async def begin_if_unvouched(session: Session, cap: Cap) -> bool:
+    """Makes a file, empty, if no trace of it is left where disks were lost."""
+    file = session.file(cap)
+    try:
+        await file.stat()
+    except UnvouchedError:
+        return await making(lambda sections: file.create(b"", None, new_key=False, sections=sections))
+    except NotFoundError:
+        pass
+    return False
+
+
+async def is_lost(session: Session, cap: Cap) -> bool:
+    """Whether the file was on lost disks, which this declares lost. Raises if it may only be out of reach."""
+    try:
+        try:
+            await session.file(cap).own_header()
+            return False
+        except UnavailableError:
+            if await has_remnants(session, cap):
+                return True
+        await session.file(cap).own_header()
+    except (BygoneError, UnvouchedError):
+        return True
+    except NotFoundError:
+        pass
+    return False
+
+
+async def delete_even_if_lost(session: Session, cap: WriteCap) -> None:
+    """Once its disks have been declared lost, a file has to be saved anew before it can be deleted."""
+    try:
+        await session.file(cap).delete(missing_ok=True)
+    except BygoneError:
+        await session.file(cap).revive(b"")
+        await session.file(cap).delete(missing_ok=True)
 
 
 async def begin_unmade(session: Session, entry: Entry, *, is_removed: bool = False) -> bool:
