@@ -13,6 +13,7 @@ from tenfold.cli import reviving
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.links.recounting import disown_moved, name_arrivals
+from tenfold.client.directory.links.removed_links import RemovedLinkError
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.client.directory.table import Table
@@ -168,7 +169,9 @@ async def test_a_refused_move_leaves_nothing_that_could_pass_for_a_lost_name(ref
     assert (await home.entries())["f"].token == before["f"].token
 
 
-UNMADE = pytest.mark.xfail(strict=True, reason="a register that was never made looks like one on the lost disks")
+UNMADE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a register that was never made looks like one on the lost disks"
+)
 
 
 @pytest.mark.parametrize("command", ["mv f d/f", pytest.param("ln f d/f", marks=UNMADE)])
@@ -370,7 +373,9 @@ async def test_the_member_is_told_of_a_name_that_has_become_a_link(caplog):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the move away leaves a trace, and the move back was on the lost disks")
+@pytest.mark.xfail(
+    strict=True, raises=RemovedLinkError, reason="the move away leaves a trace, and the move back was on the lost disks"
+)
 async def test_a_name_whose_return_is_lost_too_still_owns_its_file():
     assert await away_and_back_unknown() is None
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.history.revision import UnlistedError
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import WriteCap
@@ -95,7 +96,9 @@ async def test_a_colleague_cannot_move_holds_onto_a_member_beyond_that_members_c
     assert 0 < (await grid.usage()).held_bytes < holding.ceiling_bytes(QUOTA)
 
 
-@pytest.mark.xfail(strict=True, reason="a restore in place has to read the present tree")
+@pytest.mark.xfail(
+    strict=True, raises=MalformedDirectoryError, reason="a restore in place has to read the present tree"
+)
 @on_device(converges=False)
 async def test_one_restore_brings_back_a_tree_with_an_unreadable_directory(world, grid):
     root, good, before = await two_days_old(world, grid, NAMES, 5000)
