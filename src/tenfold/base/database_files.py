@@ -9,18 +9,21 @@ from collections.abc import Awaitable, Callable
 SQLITE_MAGIC = b"SQLite format 3\0"
 START_BYTES = 19
 """So much of a file tells whether it is a database, and in which mode."""
+HEADER_BYTES = 32
+"""So much of a SQLite database tells its size."""
 _WAL_MODE = b"\2"
 _DUCKDB_MAGIC, _DUCKDB_OFFSET = b"DUCK", 8
 
 DUCKDB_LOGS = ".wal", ".wal.checkpoint", ".wal.recovery"
 """The second has the commits that are made during a checkpoint, and the third joins the two after a crash."""
-WALS = "-wal", *DUCKDB_LOGS
-LOGS = "-journal", *WALS
+JOURNAL, WAL = "-journal", "-wal"
+WALS = WAL, *DUCKDB_LOGS
+LOGS = JOURNAL, *WALS
 LOG_INDEX = "-shm"
 """SQLite makes this anew from the log."""
 _LOGS = {
-    "-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
-    "-journal": (bytes.fromhex("d9d505f920a163d7"),),
+    WAL: (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
+    JOURNAL: (bytes.fromhex("d9d505f920a163d7"),),
     **dict.fromkeys(DUCKDB_LOGS, (bytes.fromhex("6400626500"),)),
 }
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
@@ -41,14 +44,43 @@ def is_wal_database(start: bytes) -> bool:
     return start.startswith(SQLITE_MAGIC) and start[START_BYTES - 1 : START_BYTES] == _WAL_MODE
 
 
-async def ends_commit(name: str, end: int, read: Callable[[int, int], Awaitable[bytes | memoryview]]) -> bool:
-    """Whether a write that ends there has completed a transaction in SQLite's log. The kernel may split any write."""
-    if not name.endswith("-wal") or end <= _WAL_HEADER_BYTES:
-        return False
-    start = bytes(await read(0, _WAL_HEADER_BYTES))
-    frame_bytes = _FRAME_HEADER_BYTES + int.from_bytes(start[8:12], "big")
-    is_frame_end = start.startswith(_LOGS["-wal"]) and not (end - _WAL_HEADER_BYTES) % frame_bytes
-    return is_frame_end and any(await read(end - frame_bytes + 4, 4))
+def stated_size(header: bytes) -> int:
+    """The size that a SQLite database has according to its first bytes, or 0 if they do not say."""
+    if len(header) < HEADER_BYTES or not header.startswith(SQLITE_MAGIC):
+        return 0
+    page_bytes = int.from_bytes(header[16:18], "big")
+    return int.from_bytes(header[28:32], "big") * (1 << 16 if page_bytes == 1 else page_bytes)
+
+
+class WalWriter:
+    """Follows SQLite's writes to a WAL, which the kernel may split anywhere.
+
+    A transaction ends with a frame that gives the database's size. If it has overwritten frames of its own, SQLite
+    writes that one without a salt or checksum, and completes the transaction by writing the frame's header again.
+    """
+
+    def __init__(self) -> None:
+        self._start = b""
+        self._last_write_end = 0
+        """Where the write will end that completes such a transaction."""
+
+    async def has_committed(self, offset: int, length: int, read: Callable[[int, int], Awaitable[bytes]]) -> bool:
+        """Whether this write, which has been made, has completed a transaction."""
+        end = offset + length
+        if offset < _WAL_HEADER_BYTES or not self._start:
+            self._start, self._last_write_end = await read(0, _WAL_HEADER_BYTES), 0
+        if end <= _WAL_HEADER_BYTES or not self._start.startswith(_LOGS[WAL]):
+            return False
+        if end == self._last_write_end:
+            self._last_write_end = 0
+            return True
+        frame_bytes = _FRAME_HEADER_BYTES + int.from_bytes(self._start[8:12], "big")
+        if (end - _WAL_HEADER_BYTES) % frame_bytes:
+            return False
+        header = await read(end - frame_bytes, _FRAME_HEADER_BYTES)
+        is_last, has_checksum = any(header[4:8]), any(header[8:])
+        self._last_write_end = end - frame_bytes + _FRAME_HEADER_BYTES if is_last and not has_checksum else 0
+        return is_last and has_checksum
 
 
 def is_live(name: str, start: bytes | None) -> bool:
@@ -78,7 +110,7 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
         return is_duckdb(database_start) and not start
     if database_start == SQLITE_MAGIC:
         return True
-    if name.endswith("-journal") and start == bytes(len(SQLITE_MAGIC)):
+    if name.endswith(JOURNAL) and start == bytes(len(SQLITE_MAGIC)):
         return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
     return _is_blank(database_start) and _is_blank(start)
 

@@ -49,6 +49,8 @@ class OpenFile:
     """This mount has removed or replaced it, and it is not in the trash. Changes stay here, as on a local disk."""
     side: Side | None = None
     """Whose database it is, once this mount has claimed it."""
+    is_sqlite: bool = False
+    """A program has locked it as SQLite does."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
