@@ -1,7 +1,7 @@
 """The servers of `holding.py`: one group's seven honest holders, its three liars, and its former holders.
 
 A file's state changes by the product's own rules. So a copy can lack chunks, twins stand side by side, and a final
-deletion can have a lower number than the content that it ends.
+deletion can have a lower number than the content that it ends. `midnights.py` has ten honest holders instead.
 """
 
 from contextlib import suppress
@@ -11,13 +11,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
+from tenfold.format.statements import MAX_SEQUENCE, NO_ID, Version
 from tenfold.protocol.file import accept, deletion, holding, vouching
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
-from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
-from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, NOT_YET, SLACK_S, Nights
+from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.testimony import Testimony
 
 SKEW_S = 20 * 60
 QUOTA_CHUNKS = 120
@@ -65,14 +67,24 @@ class Holder:
             return self.now_s // DAY_S * DAY_S + DAY_S // 2
         return holding.signed_day(header) * DAY_S + DAY_S // 2 if self.without == "slack" else self.now_s
 
+    def dated(self, old, new, now_s):
+        if self.without == "outbid":
+            return replace(holding.dated(old, replace(new, claim=None), now_s), claim=new.claim)
+        if self.without == "acknowledged" and new.claim:  # Any later claim takes an unsaved copy's day away.
+            copies = (replace(c, day=NOT_YET) if c.header.sequence < new.claimed else c for c in new.copies)
+            new = replace(new, copies=tuple(copies))
+        return holding.dated(old, new, now_s)
+
     def change(self, header, rule):
         """The only way in which a copy comes or goes."""
         old = self.state(file := header.index)
         with suppress(Refusal):
-            self.states[file] = holding.dated(old, deletion.upheld(old, rule(old)), self.clock_for(header))
+            self.states[file] = self.dated(old, deletion.upheld(old, rule(old)), self.clock_for(header))
         new = self.state(file)
-        if any(c.day > holding.signed_day(c.header) and not old.copy(c.header.id, c.share) for c in new.copies):
-            self.undated.add(file)
+        for copy in (copy for copy in new.copies if holding.is_late(copy, self.clock_for(header))):
+            before = old.copy(copy.header.id, copy.share)
+            if not before or (before.day == NOT_YET != copy.day and self.without != "dated-late"):
+                self.undated.add(file)
         for copy in (copy for copy in old.copies if not new.copy(copy.header.id, copy.share)):
             nights = holding.nights_of(copy, new, holding.leaving_day(new, self.clock_for(header)))
             is_spared = self.without == "unconfirmed" and copy.header.version != old.floor()
@@ -128,6 +140,10 @@ class Holder:
         self.sync()
         return accept.acknowledges(self.state(header.index), header, self.slot)
 
+    def grant(self, header, claim):
+        self.change(header, lambda state: accept.with_claim(state, claim))
+        self.sync()
+
     def announce(self, header, notice):
         if header.deleted:
             self.change(header, lambda state: deletion.with_final(state, header, notice))
@@ -139,8 +155,11 @@ class Group:
 
     def __init__(self, world):
         self.world, self.random, self.without = world, world.random, world.without
-        self.holders = [Holder(world, slot) for slot in range(WRITE_QUORUM)]
+        self.liars = world.liars_in_group
+        self.holders = [Holder(world, slot) for slot in range(TOTAL_SHARES - self.liars)]
         self.givers = []
+        self.away = []
+        """Those of the givers that are off. Each comes back to its slot with the disk that it had."""
 
     @property
     def servers(self):
@@ -151,29 +170,42 @@ class Group:
 
     def lists(self, asker, file, silent, lie):
         """By version, the midnights that each server lists. The liars list every version for `lie`."""
-        liars = LIARS + (self.without == "four")
+        liars = self.liars + (self.without == "four")
         found = {}
         for server in (server for server in self.servers if server is not asker and server not in silent):
             for header, hold in server.versions(file).items():
                 found.setdefault(header, [lie] * liars).append(hold.nights)
         return found
 
-    def testimony(self, asker, file, silent):
-        """Rule 5, for any version. The liars list all the later ones as having always been there, and no other."""
+    def testimony(self, asker, file, silent, header, whole=None):
+        """About that version. The liars list all the later ones as having always been there, and no other."""
         others = (server for server in self.servers if server is not asker and server not in silent)
         honest = [{one.version: hold.nights for one, hold in server.versions(file).items()} for server in others]
-        known = {version for listed in honest for version in listed}
+        lies = {version: vouching.since(0) for listed in honest for version in listed if version > header.version}
+        forged = {Version(MAX_SEQUENCE, NO_ID): vouching.since(0)}
+        return Testimony([*honest, *[lies | forged] * self.liars], whole)
 
-        def about(header):
-            lies = {version: vouching.since(0) for version in known if version > header.version}
-            return [*honest, *[lies] * LIARS]
+    def until_outlived(self, asker, silent, header, nights, whole=None):
+        """Rule 5."""
+        if self.without == "votes-against":
+            return nights
+        testimony = self.testimony(asker, header.index, silent, header, whole)
+        return testimony.until_outlived(header.version, nights)
 
-        return about
+    def cut_lists(self, asker, file, silent, lie):
+        """As `lists`, without the midnights at which each version was outlived."""
+        found = self.lists(asker, file, silent, lie)
+        for header, listed in found.items():
+            cut = {one: self.until_outlived(asker, silent, header, one) for one in set(listed)}
+            found[header] = [cut[one] for one in listed]
+        return found
 
-    def release(self, holder, file, said):
+    def release(self, holder, file, silent):
+        if self.without == "release":
+            return
         whole = {one.version for one, hold in holder.versions(file).items() if not hold.missing}
         by, held = None if self.without == "whole-first" else whole, holder.shelf.get(file, {})
-        left = {one: vouching.before(held[one].nights, vouching.outlived(one.version, said(one), by)) for one in held}
+        left = {one: self.until_outlived(holder, silent, one, held[one].nights, by) for one in held}
         holder.shelf[file] = {one: held[one]._replace(nights=nights) for one, nights in left.items() if nights.last}
 
     def lost_chunks(self, header, silent=()):
@@ -194,14 +226,18 @@ class Group:
 
     def catch_up(self, holder, file, silent):
         """It takes only the newest version that can be had, and so none that lies beneath an unconfirmed one."""
+        silent = {*silent, *self.away}
         states = [server.state(file) for server in self.servers if server not in silent]
         proofs = {state.floor(): state.floor_proof() for state in states if state.floor().sequence}
         for saved in sorted(proofs.keys() - {holder.state(file).floor()}):
             holder.announce(self.world.headers[saved.id], proofs[saved])
+        for claim in (state.claim for state in states if state.claim):
+            holder.grant(self.world.rivals[claim.id], claim)
         state = holder.state(file)
         wanted = [copy.header for copy in accept.to_fill(state, holder.slot)]
         newer = {c.header for other in states for c in other.copies if c.header.version > state.high}
         newer = (one for one in newer if one.version >= state.floor() and not accept.has_lost(state, one))
+        newer = (one for one in newer if self.liars or one not in self.world.refused)  # Seven say that it came late.
         wanted = [header for header in wanted if not self.lost_chunks(header, silent)]
         newest = max(
             (one for one in newer if not self.lost_chunks(one, silent)), key=attrgetter("version"), default=None
@@ -250,10 +286,8 @@ class Group:
 
     def rebuild(self, holder, file, silent):
         is_done = True
-        found, said = self.lists(holder, file, silent, self.world.lie()), self.testimony(holder, file, silent)
-        self.release(holder, file, said)
-        for header, listed in found.items():
-            listed = [vouching.before(one, vouching.outlived(header.version, said(header))) for one in listed]
+        self.release(holder, file, silent)
+        for header, listed in self.cut_lists(holder, file, silent, self.world.lie()).items():
             if holder.state(file).copy(header.id, holder.slot):
                 is_done &= self.date(holder, header, listed, silent)
             is_done &= self.adopt(holder, header, listed, silent)
@@ -263,7 +297,7 @@ class Group:
 
     def mend(self, holder, silent=(), files=()):
         """The current versions, and then the files that a comparison shows to differ. Whether it has caught up."""
-        is_done = True
+        is_done, silent = True, {*silent, *self.away}
         for file in self.files():
             is_done &= self.catch_up(holder, file, silent)
             own = holder.digest(file)
@@ -307,10 +341,23 @@ class Group:
 
     # ---- Hand-overs ----
 
-    def move(self, slot, is_full):
+    def go_away(self, slots):
+        """Stand-ins take the slots."""
+        for slot in slots:
+            self.away.append(self.holders[slot])
+            self.move(slot, is_full=False, heir=Holder(self.world, slot))
+
+    def come_back(self):
+        """They all catch up before any asks for lists, so each has ended its old copies by its own clock."""
+        back, self.away = self.away, []
+        for holder in back:
+            self.move(holder.slot, is_full=False, heir=holder)
+        return back
+
+    def move(self, slot, is_full, heir=None):
         """To a new server, or back to one that has yet to hand it over."""
-        former = [one for one in self.givers if one.slot == slot]
-        heir = self.random.choice([*former, Holder(self.world, slot)])
+        former = [one for one in self.givers if one.slot == slot and one not in self.away]
+        heir = heir or self.random.choice([*former, Holder(self.world, slot)])
         self.givers = [one for one in (*self.givers, self.holders[slot]) if one is not heir]
         self.holders[slot], heir.is_full = heir, False
         for file in self.files():
@@ -323,18 +370,18 @@ class Group:
 
         A server waits with a version that nobody can rebuild until its hold ends. Here it goes once all have answered.
         """
-        heir = self.holders[giver.slot]
+        if giver in self.away:
+            return
+        heir, silent = self.holders[giver.slot], {*silent, *self.away}
         self.mend(heir, [one for one in silent_for_heir if one is not heir], giver.files())
         if self.without != "synced":
             heir.sync()
         for file in sorted(giver.files()):
-            lists, said = self.lists(giver, file, silent, NO_NIGHTS), self.testimony(giver, file, silent)
-            ends = {header: vouching.outlived(header.version, said(header)) for header in lists}
-            lists = {header: [vouching.before(one, ends[header]) for one in lists[header]] for header in lists}
+            lists = self.cut_lists(giver, file, silent, NO_NIGHTS)
             whole = {header: hold.nights for header, hold in heir.versions(file).items() if not hold.missing}
             is_owing = self.lacks_todays(heir, giver, file)
             for header, own in giver.versions(file).items():
-                nights = vouching.before(own.nights, vouching.outlived(header.version, said(header)))
+                nights = self.until_outlived(giver, silent, header, own.nights)
                 owed = vouching.owed(nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
                 taken = whole.get(header, NO_NIGHTS)
                 is_excused = {"passed-day": heir.state(file).copy(header.id, heir.slot), "room": heir.is_full}
@@ -363,5 +410,6 @@ class Group:
         """The rule for current versions: the heir has each on disk, or a later one that is saved."""
         state = heir.disk[0].get(file, FileState())
         whole = [copy.header.version for copy in state.copies if not copy.missing]
-        young = (c.header.version for c in giver.state(file).copies if c.day >= (giver.now_s - SLACK_S) // DAY_S)
+        today = (giver.now_s - SLACK_S) // DAY_S
+        young = (c.header.version for c in giver.state(file).copies if NOT_YET > c.day >= today)
         return not all(one in whole or (one < state.floor() and state.floor() in whole) for one in young)

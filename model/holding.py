@@ -4,9 +4,10 @@ A member's devices have wrong clocks, and use a tree: a list of aliases, a direc
 any four honest holders. Some fail, some change one chunk on holders that lack the rest, and some have twins. Then every
 key is stolen, for seven days. The tree lies in two groups, each with three liars and with clocks up to 20 minutes out.
 All the while servers crash, disks fill up and are lost one at a time, and slots move, many at once and back again.
+In a second kind of schedule, saves also race with claims, and up to four holders are off while stand-ins take over.
 
-The rules are the product's: `holding.py`, `vouching.py` and `accept.py` in `protocol/file/`. Each entry of `RULES`
-can be left out, and the model then fails.
+The rules are the product's: `holding.py`, `vouching.py`, `testimony.py` and `accept.py` in `protocol/file/`. Each entry
+of `RULES` and `ROUGH_RULES` can be left out, and the model then fails. `midnights.py` checks that no more is held.
 
 | Failure | Meaning |
 |---|---|
@@ -33,7 +34,7 @@ from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.sections import Tag
-from tenfold.format.statements import NO_ID, NO_VERSION, Header, Notice
+from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice
 from tenfold.protocol.file import holding, vouching
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
 from tenfold.protocol.file.quorums import LIARS, READ_QUORUM, WRITE_QUORUM
@@ -64,6 +65,10 @@ RULES = {
     "whole-first": "a holder frees an outlived copy only if it has all of the version that outlived it",
     "pooled": "a held version's chunks are fetched under whichever version a former holder has them",
 }
+ROUGH_RULES = {
+    "acknowledged": "a copy that was acknowledged keeps its day, whatever is claimed later",
+    "dated-late": "one that gets its day only when it is shown to be saved is then asked about",
+}
 
 
 class Failure(Exception):
@@ -71,11 +76,13 @@ class Failure(Exception):
 
 
 class World:
+    liars_in_group = LIARS
+
     def __init__(self, seed, without):
         self.random, self.without, self.now_s = random.Random(seed), without, FIRST_DAY * DAY_S + DAY_S // 2
         self.groups = [Group(self) for _ in range(GROUPS)]
         self.numbers, self.signers, self.read_day = count(1000, 20), {}, 0
-        self.headers, self.contents, self.names = {}, {}, {}
+        self.headers, self.contents, self.names, self.rivals = {}, {}, {}, {}
         self.saved, self.hostile = defaultdict(list), set()
         self.storm = self.random.choice((self.lose_disks, self.move_slots))
         self.liars = self.random.choice(("hide", "hide", "any"))
@@ -267,8 +274,82 @@ class World:
                 raise Failure("stuck")
 
 
-def with_a_tree(seed, without):
-    world = World(seed, without)
+class RoughWorld(World):
+    """Devices also race with claims, and holders are off for hours or days while stand-ins have their slots."""
+
+    def __init__(self, seed, without):
+        super().__init__(seed, without)
+        self.refused = set()
+
+    def claim(self, file, header, holders):
+        """A rival's, just above that version. Later saves have higher numbers still."""
+        claim = Claim.sign(self.signers[file], header.sequence + 10, bytes(8))
+        self.rivals[claim.id] = header
+        for holder in holders:
+            holder.grant(header, claim)
+
+    def lose_a_race(self, file):
+        """Seven have granted a claim before the write comes, so it is refused. Every holder may store it."""
+        base = self.read(file)
+        header = self.sign(file, self.day(), self.new_chunks(), base=base)
+        self.claim(file, header, self.some(header, WRITE_QUORUM - self.liars_in_group, len(self.group(header).holders)))
+        self.refused.add(header)
+        for holder in self.group(header).holders:
+            holder.write(header)
+
+    def win_a_race(self, file):
+        """The claim comes too late at seven, and first at the others. Those hear only later that it is saved."""
+        base = self.read(file)
+        header = self.sign(file, self.day(), self.new_chunks(), base=base)
+        holders = self.random.sample(holders := self.group(header).holders, len(holders))
+        self.claim(file, header, holders[(needed := WRITE_QUORUM - self.liars_in_group) :])
+        acknowledged = [holder for holder in holders if holder.write(header)]
+        self.claim(file, header, holders)
+        if len(acknowledged) >= needed:
+            self.saved[file].append(header)
+            self.announce(file, header, acknowledged)
+
+    def use(self):
+        self.read_day = 0
+        if race := self.random.choice((self.lose_a_race, self.win_a_race, None, None)):
+            race(self.random.choice(self.names[self.read("home").id]))
+        else:
+            super().use()
+
+    def attack(self):
+        if self.random.random() < 0.2:
+            file = self.random.choice(list(self.signers))
+            header = self.random.choice([one for one in self.headers.values() if one.key == self.signers[file].key])
+            self.claim(file, header, self.group(header).holders)
+        super().attack()
+
+    def weather(self):
+        group, draw = self.random.choice(self.groups), self.random.random()
+        if draw < 0.06 and not group.away:
+            self.begin_outage(group)
+        elif draw < 0.06:
+            self.end_outage(group)
+        super().weather()
+
+    def begin_outage(self, group):
+        """Four holders must be left for stand-ins to adopt from, and repair has run."""
+        if group.is_quiet():
+            slots = range(len(group.holders))
+            group.go_away(self.random.sample(slots, self.random.randint(1, min(6, len(slots) - LIARS))))
+
+    def end_outage(self, group):
+        for holder in group.come_back():
+            group.mend(holder, group.some_silent(holder))
+        self.hand_over(group)
+
+    def drain(self):
+        for group in self.groups:
+            group.come_back()
+        super().drain()
+
+
+def with_a_tree(seed, without, kind=World):
+    world = kind(seed, without)
     for file, names in ("a", ()), ("b", ()), ("home", ("a", "b")), ("aliases", ("home",)):
         world.save(file, names=names)
     return world
@@ -290,9 +371,20 @@ def unrepaired_schedule(seed, without):
     world.check(FIRST_DAY + 1)
 
 
-def schedule(seed, without=""):
+def raced_schedule(seed, without):
+    """Three holders hear only the next day that a raced save won. Then disks are lost, and the file is deleted."""
+    world = with_a_tree(seed, without, RoughWorld)
+    world.win_a_race("a")
+    world.now_s += DAY_S
+    world.lose_disks(group := world.group(world.read("a")))
+    world.hostile.add(deletion := world.sign("a", FIRST_DAY + 1, None))
+    world.announce("a", deletion, group.holders)
+    world.check(FIRST_DAY + 1)
+
+
+def schedule(seed, without="", kind=World):
     """Returns how many of the member's saves were confirmed."""
-    world = with_a_tree(seed, without)
+    world = with_a_tree(seed, without, kind)
     theft_s = (FIRST_DAY + 2) * DAY_S + world.random.choice((world.random.randint(-6000, 6000), 50_000))
     night = (theft_s - SLACK_S - SKEW_S) // DAY_S
     assert theft_s - night * DAY_S <= 26 * 3600
@@ -308,13 +400,13 @@ def schedule(seed, without=""):
     return sum(map(len, world.saved.values()))
 
 
-def wander(seeds, without=""):
+def wander(seeds, without="", *, is_rough=False):
     saves = 0
     for done, seed in enumerate(seeds, 1):
         try:
             for variant in range(20):
-                unrepaired_schedule(20 * seed + variant, without)
-            saves += schedule(seed, without)
+                (raced_schedule if is_rough else unrepaired_schedule)(20 * seed + variant, without)
+            saves += schedule(seed, without, RoughWorld if is_rough else World)
         except Failure as failure:
             return Result(done, saves, str(failure), (seed,))
     return Result(len(seeds), saves)
@@ -322,7 +414,8 @@ def wander(seeds, without=""):
 
 if __name__ == "__main__":
     seeds = range(int(sys.argv[1]) if sys.argv[1:] else 200)
-    for rule in sys.argv[2:] or ("", *RULES):
-        result = wander(seeds, rule)
+    for rule in sys.argv[2:] or ("", *RULES, *ROUGH_RULES):
+        result = wander(seeds, rule, is_rough=rule in ROUGH_RULES)
+        result = result if rule or result.failure else wander(seeds, is_rough=True)
         outcome = f"{result.failure} with seed {result.trace[0]}" if result.failure else "nothing breaks"
         print(f"{'without ' + rule if rule else 'all rules':26} {result.count:5} schedules: {outcome}", flush=True)

@@ -21,6 +21,16 @@ def test_the_promise_of_holds_fails_without(rule):
     assert holding.wander([LATE_SEEDS.get(rule, 0), *range(1, 100)], rule).failure
 
 
+def test_that_tree_can_also_be_read_after_races_with_claims_and_outages_of_four():
+    result = holding.wander(range(10), is_rough=True)
+    assert not result.failure and result.saves > 200
+
+
+@pytest.mark.parametrize("rule", holding.ROUGH_RULES)
+def test_the_promise_of_holds_fails_amid_claims_without(rule):
+    assert holding.wander([LATE_SEEDS.get(rule, 0), *range(1, 100)], rule, is_rough=True).failure
+
+
 @pytest.mark.parametrize("lie", [vouching.since(0), Nights(1, 2), Nights(3, 2), Nights(-5, 1 << 62)])
 def test_three_liars_add_no_midnight_to_what_an_honest_holder_lists(lie):
     assert vouching.vouched([lie] * 3) == NO_NIGHTS

@@ -389,8 +389,9 @@ async def test_repair_finds_rot_in_a_version_that_was_only_just_replaced(world, 
     assert await contents(file) == [text, b"other"]
 
 
+@pytest.mark.parametrize("latency_s", [0, 0.05], ids=["near", "far"])
 @on_device()
-async def test_a_version_on_three_holders_gets_ten_shares_again(world, grid):
+async def test_a_version_on_three_holders_gets_ten_shares_again(world, grid, latency_s):
     async def drop(shares):
         async with KeptList.changing(shares, file.cap.index) as kept:
             for entry in kept.entries[:2]:
@@ -400,6 +401,8 @@ async def test_a_version_on_three_holders_gets_ten_shares_again(world, grid):
     await settled()
     await later(world, 20, reviewed=False)
     await asyncio.gather(*(server.run(drop(server.server.shares)) for server in world.servers[:7]))
+    for server in world.servers[7:]:
+        server.latency_s += latency_s
     await repair(grid.peers, file.cap.index)
     assert [await shelved(server, file) for server in world.servers] == [3] * 10
     await later(world, 10, reviewed=False)

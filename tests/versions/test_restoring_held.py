@@ -22,7 +22,7 @@ from tests.simulation.test_meddling_servers import answer
 from tests.versions.helpers import contents, later, moment, on_device, settled, texts, tree
 from tests.versions.holding import today
 from tests.versions.test_by_name import lines, save
-from tests.versions.test_holds import ERASURES, SIZE
+from tests.versions.test_holds import ERASURES, SIZE, delete_by_a_lower_number
 from tests.versions.test_removed_files import two_days_old
 
 NAMES = "a", "b", "d/c", "d/e"
@@ -46,10 +46,15 @@ async def test_an_erased_version_is_listed_and_read_by_time_and_by_name(world, g
     file, text, before = await old_file(world, grid)
     version, world.history.siblings = file.last_seen.version, True  # One of these signs a number again.
     await erase(world, grid, file)
+    is_unseen = erase is delete_by_a_lower_number  # No child came, so holders cannot tell what they have missed.
     for _ in range(2):
         assert text in await contents(file)
-        for which in {"at": before}, {"at": midnight(grid)}, {"version": version}:
+        for which in {"at": before, "partial": is_unseen}, {"at": midnight(grid)}, {"version": version}:
             assert await (await file.revision(**which)).read() == text
+        if is_unseen:
+            with pytest.raises(UnlistedError) as error:
+                await file.revision(at=before)
+            assert error.value.nearest[0] == midnight(grid)
         await settled()
 
 

@@ -40,7 +40,7 @@ class Peers:
         self.window = Window(host.now, self.crowding)
         self.strain = Strain(host.now)
         self.delays = Delays(host.now)
-        self.days = Days(host.wall_us)
+        self.days = Days(host.wall_us, host.now)
         self.takings_back = 0
         """How many commands are taking caps back."""
         self.stripes: dict[Request, Link] = {}

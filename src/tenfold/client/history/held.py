@@ -18,9 +18,11 @@ from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.kept import Lists, Offer
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file import holding, vouching
+from tenfold.protocol.file import holding
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
-from tenfold.protocol.file.quorums import LIARS
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.testimony import Listing, Testimony
+from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.history_messages import Listed
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
@@ -75,17 +77,10 @@ class HeldLists(Lists):
         if len(spans := self._spans(version)) <= LIARS:
             return NO_NIGHTS
         nights = Nights(sorted(one.first for one in spans)[LIARS], sorted(one.last for one in spans)[-LIARS - 1])
-        return vouching.before(nights, self.outlived(version))
+        return self.testimony.until_outlived(self.testimony.numbered(version), nights)
 
-    def outlived(self, version: bytes) -> int:
-        return vouching.outlived(self.numbered(version), self._witnesses_lists())
-
-    def is_denied(self, header: Header, night: int) -> bool:
-        """Whether four had only later versions then, as they have once a later one's notice has come."""
-        return sum(one <= night for one in vouching.denials(header.version, self._witnesses_lists())) > LIARS
-
-    def _witnesses_lists(self) -> list[vouching.Testimony]:
-        return [self.testimony[key] for key in self.witnesses if key in self.testimony]
+    def _counted_listings(self) -> list[Listing]:
+        return [self.listings[key] for key in self.witnesses if key in self.listings]
 
     def is_only_held(self, version: bytes) -> bool:
         listers = self.offers[version].by_server.values()
@@ -158,14 +153,30 @@ async def as_of(own: list[Revision], night: int) -> list[Revision]:
             raise UnlistedError(why)
         return [replace(one, contested=why) for one in own]
     at, own = own.index(chosen), own.copy()
-    below = {one.header.id for one in had[: had.index(chosen)] if not lists.is_denied(one.header, night)}
-    if not why and any(one.header.parent in below for one in own[at + 1 : at + 2]):
+    if not why and _may_have_failed(own, at, had, lists.testimony, night):
         why = "a save that was under way at that midnight may have failed"
     own[at] = replace(chosen, gap_us=None, unsure_us=None, disputed_us=None, is_gone=False, contested=why)
     return [
         replace(one, time_us=(min if place <= at else max)(one.time_us, night_us + place - at))
         for place, one in enumerate(own)
     ]
+
+
+def _may_have_failed(own: list[Revision], at: int, had: list[Revision], testimony: Testimony, night: int) -> bool:
+    """Whether the version at that place may have been passed over, for a lower one that holders `had` as well.
+
+    Holders drop the lower one when they hear that it is saved, so this concerns only saves that were still under way.
+    One that came to seven before any rival's claim cannot be passed over, unless it has a twin.
+    """
+    chosen, later = own[at], own[at + 1 :]
+    lower = [one.header for one in had if one.header.version < chosen.header.version and not one.header.deleted]
+    if not (later and (lower := [one for one in lower if testimony.denials(one.version, night) <= LIARS])):
+        return False
+    if later[0].header.parent in {one.id for one in lower}:
+        return True
+    is_built_on = later[0].header.parent == chosen.header.id or not chosen.is_only_held
+    has_twin = any(are_twins(one, chosen.header) for one in lower)
+    return not is_built_on and (has_twin or testimony.had(chosen.header.version, night) < WRITE_QUORUM)
 
 
 async def _highest_readable(versions: Sequence[Revision], lists: HeldLists) -> tuple[Revision | None, str]:

@@ -6,11 +6,13 @@
    that all holders hold the same version of a busy file. A false day shifts midnight by that hour at most.
 3. A device signs the day of its holders' median time, or a later one that it has just read. So a directory's version
    never names a file that counts as younger. It asks for that time before its first save, and signs an upload again
-   if the day has changed before the commit.
+   if the day has changed before the commit. It asks again once its clock has been set.
 4. A version from before history is held even on the day on which it came, since nothing else would keep it.
 5. Holds never give way, and their owner pays for them. Files and all earlier versions stay under one *ceiling*.
    `server/history/ceiling.py` refuses the saves that would pass it.
 6. What is only held is shown to nobody but servers and those who prove that they have the file's write cap.
+7. A copy that comes beneath a higher claim may be of a save that is refused. It has no day, and so sees no midnight,
+   until it is shown to stay. Four honest holders have acknowledged any saved version, so they have given it its day.
 """
 
 from collections.abc import Collection
@@ -33,7 +35,7 @@ HOLD_S = HOLD_DAYS * DAY_S + 2 * SLACK_S
 """From a midnight. A thief can come 26 hours after it and leave no later one, and the member then has seven days."""
 _DAY_BYTES = 2
 NOT_YET = 1 << 30
-"""The day of a copy that came too late to be acknowledged, and is not known to be saved. It sees no midnight."""
+"""Rule 7: in place of a copy's day."""
 
 
 class Nights(NamedTuple):
@@ -112,11 +114,7 @@ def day_of(header: Header, now_s: int) -> int:
 
 
 def dated(old: FileState, new: FileState, now_s: int) -> FileState:
-    """With a day on each copy that has just come. Another share of the same version passes its day on.
-
-    One that comes beneath a higher claim counts only once it is shown to be saved, or has replaced all before it.
-    Four honest holders have acknowledged any saved version, so they gave it its day, whatever is signed later.
-    """
+    """With a day on each copy that has just come. Another share of the same version passes its day on."""
     copies, days = new.copies, {copy.header.id: copy.day for copy in old.copies}
     for at, copy in enumerate(copies):
         if 0 < copy.day < NOT_YET:
@@ -124,11 +122,16 @@ def dated(old: FileState, new: FileState, now_s: int) -> FileState:
         header, day = copy.header, copy.day or days.get(copy.header.id)
         if day is None or day == NOT_YET:
             is_outbid = day == NOT_YET or new.claimed > header.sequence
-            is_shown = header.version == (floor := new.floor()) or (not at and header.version > floor)
-            day = NOT_YET if is_outbid and not is_shown else day_of(header, now_s)
+            is_waiting = is_outbid and header.version != new.floor() and (header.id, True) not in new.findings
+            day = NOT_YET if is_waiting else day_of(header, now_s)
         if day != copy.day:
             copies = *copies[:at], replace(copy, day=day), *copies[at + 1 :]
     return new if copies is new.copies else replace(new, copies=copies)
+
+
+def is_late(copy: Copy, now_s: int) -> bool:
+    """Whether other holders may have had it since an earlier day. One without a day counts as come just now."""
+    return (day_of(copy.header, now_s) if copy.day == NOT_YET else copy.day) > signed_day(copy.header)
 
 
 def with_day(state: FileState, version_id: bytes, day: int) -> FileState:

@@ -10,16 +10,13 @@ Each server lists the midnights at which it had a version. A copy that has not b
    Silent servers may list any. No allowance and no full disk ends that wait, but the end of the hold does.
 4. A holder that missed an edit has some of the new version's chunks only in an older copy, which fewer than four may
    list. So a former holder also keeps a copy until the slot's holder has each later version that four may list.
-5. A holder that was away lists a version for midnights that it never saw. So what servers had instead counts too. A
-   version is *outlived* from the midnight at which seven had one later version, and four had only later ones. One of
-   those four is honest, and no thief's version was there by then. Nobody lists, adopts or owes it for those midnights.
+5. Nobody lists, adopts, owes or keeps a version for the midnights at which it was *outlived*: see `testimony.py`.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
-from tenfold.format.statements import Version
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights, nights_held
-from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.quorums import LIARS
 
 _NEVER = 1 << 31
 
@@ -36,40 +33,6 @@ def vouched(listed: Collection[Nights], silent: int = 0) -> Nights:
         return NO_NIGHTS
     first, last = sorted(one.first for one in spans)[LIARS], sorted(one.last for one in spans)[-LIARS - 1]
     return Nights(max(1, first), last) if first <= last + 1 else NO_NIGHTS
-
-
-Testimony = Mapping[Version, Nights]
-"""All that one server lists."""
-
-
-def denials(version: Version, lists: Collection[Testimony]) -> list[int]:
-    """Rule 5. In order, the midnight from which each server had only later versions than this."""
-
-    def denial(listed: Testimony) -> int:
-        spans = [(one > version, nights) for one, nights in listed.items() if 0 < nights.first <= nights.last]
-        later = min((nights.first for is_later, nights in spans if is_later), default=_NEVER)
-        return max([later, *(nights.last + 1 for is_later, nights in spans if not is_later)])
-
-    return sorted(map(denial, lists))
-
-
-def outlived(version: Version, lists: Collection[Testimony], by: Collection[Version] | None = None) -> int:
-    """Rule 5: from which midnight. A holder frees its copy only for the sake of one that it has whole: see rule 4."""
-    if len(lists) < WRITE_QUORUM or (denied := denials(version, lists)[LIARS]) >= _NEVER:
-        return _NEVER + 1
-    firsts: dict[Version, list[int]] = {}
-    for one, nights in (item for listed in lists for item in listed.items()):
-        if one > version and 0 < nights.first <= nights.last and (by is None or one in by):
-            firsts.setdefault(one, []).append(nights.first)
-    seventh = (sorted(its)[WRITE_QUORUM - 1] for its in firsts.values() if len(its) >= WRITE_QUORUM)
-    return max(denied, min(seventh, default=_NEVER + 1))
-
-
-def before(nights: Nights, night: int) -> Nights:
-    """A hold that saw no midnight stays as it is."""
-    if night > nights.last or nights.first > nights.last:
-        return nights
-    return Nights(nights.first, night - 1) if nights.first < night else NO_NIGHTS
 
 
 def to_adopt(nights: Nights, now_s: int, *, is_saved: bool = False) -> Nights:

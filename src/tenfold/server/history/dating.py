@@ -25,8 +25,8 @@ _MARK = b"history/late"
 
 
 def _may_be_late(state: FileState, now_s: int) -> bool:
-    recent = (copy for copy in state.copies if holding.NOT_YET > copy.day >= holding.nights_held(now_s).start)
-    return any(copy.day > holding.signed_day(copy.header) and not copy.header.deleted for copy in recent)
+    recent = (copy for copy in state.copies if copy.day >= holding.nights_held(now_s).start)
+    return any(holding.is_late(copy, now_s) and not copy.header.deleted for copy in recent)
 
 
 class Dating:

@@ -137,7 +137,7 @@ class Giver:
             return []
         (lists, silent), found = await self._survey(index), []
         for version in short:
-            nights = vouching.before(own[version], vouching.outlived(version, lists.testimony.values()))
+            nights = lists.testimony.until_outlived(version, own[version])
             owed = vouching.owed(nights, lists.listed(version.id), silent)
             is_excused = self._has_other_slot(index) and self._is_firm(lists, view, version.id, owed)
             if self._falls_short(taken.get(version.id, NO_NIGHTS), owed) and not is_excused:

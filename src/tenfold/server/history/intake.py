@@ -59,7 +59,11 @@ class Intake:
             self._note_arrival(old, new)
             if old.copies and old.copies[-1].header.id != copy.header.id:
                 self._ceiling.note_arrival(old.copies[-1], copy)
-            if holding.NOT_YET > copy.day > holding.signed_day(copy.header):
+            if holding.is_late(copy, self._holds.now_s()):
+                self.on_late(index)
+        for waiting in old.copies:
+            dated = new.copy(waiting.header.id, waiting.share) if waiting.day == holding.NOT_YET else None
+            if dated and holding.NOT_YET > dated.day > holding.signed_day(dated.header):
                 self.on_late(index)
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
             if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():

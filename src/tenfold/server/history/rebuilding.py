@@ -21,6 +21,7 @@ from typing import NamedTuple
 from tenfold.base.waiting import together
 from tenfold.format import chunks
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES
+from tenfold.format.history import NO_NAME
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header, Version
 from tenfold.format.tree import EMPTY, Node
@@ -28,13 +29,14 @@ from tenfold.peers.diff import Side
 from tenfold.peers.fetch import MiscodedError, decoded
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.kept import KeptFetcher, Offer
-from tenfold.protocol.file import accept, danger, keeping, vouching
+from tenfold.protocol.file import accept, danger, keeping
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.holding import Nights
 from tenfold.protocol.file.keeping import Ending, Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.testimony import Testimony
 from tenfold.server.history.batching import Batches
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.keeper import Keeper
@@ -197,17 +199,18 @@ class Rebuilder:
         held = self._holds.unshelved(lists.index)
         whole = {copy.header.version for copy in (*state.copies, *(copy for copy, _ in held)) if not copy.missing}
         whole |= {Version(entry.kept.sequence, entry.kept.id) for entry in own.whole()}
+        testimony = Testimony(lists.listings.values(), whole)
 
         def left(one: Kept) -> Nights:
-            version, said = Version(one.sequence, one.id), lists.testimony.values()
-            return vouching.before(one.nights, one.nights.last and vouching.outlived(version, said, whole))
+            return testimony.until_outlived(Version(one.sequence, one.id), one.nights)
 
         versions = *(Kept.of(copy.header, *ending) for copy, ending in held), *(entry.kept for entry in own.entries)
         if any(left(one) != one.nights for one in versions):
             async with KeptList.changing(self._shares, lists.index) as kept:
                 await self._settler.settle(kept)
                 for entry in kept.entries.copy():
-                    kept.release(entry, left(entry.kept))
+                    if (nights := left(entry.kept)) != entry.kept.nights:
+                        kept.release(entry, nights)
                 await kept.tidy(keeping.erased_below(state))
             self._holds.sync_soon()
 
@@ -246,6 +249,9 @@ class Rebuilder:
 
     async def _thin(self, lists: VouchedLists, share: int, tried: set[bytes]) -> list[Header]:
         """The versions that are lacking here and that too few list to vouch for them, if saved headers name them."""
+        newest = (await self._store.load(lists.index)).newest()
+        if newest and newest.history and newest.history.kept != NO_NAME:
+            await lists.ask_all(lists.holders.servers)  # The three that have one may be the last to answer.
         thin = {offer.id for offer in lists.offers.values() if not offer.is_vouched} - tried
         thin -= {copy.header.id for copy, _ in self._holds.unshelved(lists.index) if copy.share == share}
         if not (thin and thin - {entry.kept.id for entry in (await KeptList.read(self._shares, lists.index)).entries}):

@@ -41,8 +41,9 @@ class VouchedLists(Lists):
         return super().agrees(key, reply)
 
     def listed(self, version: bytes) -> list[Nights]:
-        listers, night = self.holds[version].by_server if version in self.holds else {}, self.outlived(version)
-        return [vouching.before(one.nights, night) for one in listers.values()]
+        listers, testimony = self.holds[version].by_server if version in self.holds else {}, self.testimony
+        numbered = testimony.numbered(version)
+        return [testimony.until_outlived(numbered, one.nights) for one in listers.values()]
 
     def vouched(self, version: bytes) -> Nights:
         return vouching.vouched(self.listed(version))
@@ -62,8 +63,8 @@ class VouchedLists(Lists):
 
     def _is_disputed(self) -> bool:
         """Whether some server had only later versions at a midnight for which a version would be adopted."""
-        lasts = ((one, self.to_adopt(one).last) for one in self.holds)
-        return any(vouching.denials(self.numbered(one), self.testimony.values())[0] <= n for one, n in lasts if n)
+        lasts = ((self.testimony.numbered(one), self.to_adopt(one).last) for one in self.holds)
+        return any(self.testimony.denials(version, night) for version, night in lasts if night)
 
     async def gather_holds(self, also: Collection[bytes], former: Collection[bytes]) -> None:
         """Waits for the last holders too, if their answers could add a midnight.

@@ -1,0 +1,168 @@
+"""Holders that were off list a version for midnights that they never saw. A time still gives its own, or an error."""
+
+import asyncio
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.client.history.revision import UnlistedError
+from tenfold.protocol.file import vouching
+from tenfold.protocol.wire.history_messages import MAX_LISTED, GetKept, Listed
+from tests.simulation.machines import outcome
+from tests.simulation.test_meddling_servers import answer
+from tests.versions.helpers import contents, later, moment, on_device, settled
+from tests.versions.holding import held, set_time, today
+from tests.versions.test_restoring_held import midnight
+from tests.versions.thieves import Thief, at_midnight
+
+
+async def switch_off(world, file, count):
+    """Stand-ins take their slots."""
+    await asyncio.sleep(5)
+    for server in (away := world.holders(file)[:count]):
+        server.kill()
+    await file.touch()
+    await settled()
+    return away
+
+
+async def next_morning(world, grid, file, away, days=1):
+    await set_time(world, grid, 24 * days + 8)
+    for server in away:
+        server.start()
+    for _ in range(4):
+        await settled()
+    await outcome(file.stat())  # That finds the holders.
+
+
+async def overwrite_and_forget(file):
+    await file.replace(b"minutes")
+    await file.forget_history()
+
+
+async def delete(file):
+    await file.delete()
+
+
+@pytest.mark.parametrize("erase", [overwrite_and_forget, delete])
+@pytest.mark.parametrize(("count", "days"), [(4, 1), (6, 1), (4, 3)])
+@on_device(servers=16, converges=False)
+async def test_what_was_erased_on_its_own_day_stays_erased_when_holders_come_back(world, grid, erase, count, days):
+    file = await grid.create(b"minutes, with the door code")
+    away = await switch_off(world, file, count)
+    await erase(file)
+    await next_morning(world, grid, file, away, days)
+    assert await held(grid, file, holders=1) == []
+    assert all(not server.server.history.ceiling.held_bytes(grid.peers.key) for server in world.servers)
+    found = await outcome(contents(file))
+    assert found == [b"minutes"] if erase is overwrite_and_forget else isinstance(found, Exception)
+
+
+@on_device(servers=14, converges=False)
+async def test_a_time_after_edits_that_four_holders_missed_overnight_gives_those_edits(world, grid):
+    file = await grid.create(b"")
+    await file.append(b"one")
+    away = await switch_off(world, file, 4)
+    for line in b" two", b" three":
+        await asyncio.sleep(600)
+        await file.append(line)
+    await asyncio.sleep(600)
+    evening = await moment(grid)
+    await next_morning(world, grid, file, away)
+    for time in evening, midnight(grid):
+        assert await (await file.revision(at=time)).read() == b"one two three"
+    await file.restore(at=evening)
+    assert await file.read() == b"one two three"
+
+
+@on_device(servers=14, converges=False)
+async def test_a_version_that_was_current_at_one_midnight_of_an_outage_is_held_for_that_one_alone(world, grid):
+    file = await grid.create(b"old")
+    away = await switch_off(world, file, 4)
+    await set_time(world, grid, 24 + 12)
+    night = today(grid)
+    await overwrite_and_forget(file)
+    await next_morning(world, grid, file, away, days=2)
+    assert await held(grid, file, night) == [b"old"]
+    assert await held(grid, file, night + 1, holders=1) == []
+
+
+@on_device(converges=False)
+async def test_three_liars_who_list_a_thiefs_version_for_a_midnight_do_not_outlive_the_true_one(world, grid):
+    def deny(_, reply):
+        current = tuple(replace(copy, day=1) for copy in reply.current)
+        return replace(reply, versions=[], current=current)
+
+    file = await grid.create(b"true")
+    saved, holders = await file.own_header(), world.holders(file)
+    await later(world, 2, reviewed=False)
+    for liar in holders[:3]:
+        answer(liar, GetKept, deny)
+    await Thief(world, grid).overwrite(file.cap, saved)
+    for server in holders[3:]:
+        server.wipe()
+        server.start()
+        await settled()
+    assert await at_midnight(world, file.cap, today(grid)) == b"true"
+
+
+@on_device(converges=False)
+async def test_holders_mend_a_file_although_three_liars_list_thousands_of_versions(world, grid):
+    """With a pass over all lists for each version, this would take hours."""
+    draw, nights = random.Random(0), vouching.since(today(grid))
+    junk = [Listed(at, draw.randbytes(32), 0, 0, 0, nights=nights, is_only_held=True) for at in range(MAX_LISTED)]
+    file = await grid.create(b"old")
+    await later(world, 1, reviewed=False)
+    await overwrite_and_forget(file)
+    for liar in (holders := world.holders(file))[:3]:
+        answer(liar, GetKept, lambda _, reply: replace(reply, versions=junk))
+    holders[3].wipe()
+    holders[3].start()
+    await settled()
+    assert await contents(file) == [b"old", b"minutes"]
+    assert await held(grid, file, today(grid), holders=7) == [b"old"]
+
+
+@on_device()
+async def test_one_holder_that_was_off_for_a_week_decides_nothing_a_month_later(world, grid):
+    file = await grid.create(b"one")
+    await asyncio.sleep(5)
+    world.servers[0].kill()
+    await asyncio.sleep(3600)
+    await file.append(b" two")
+    between = await moment(grid)
+    await asyncio.sleep(600)
+    await file.append(b" three")
+    await settled()
+    await next_morning(world, grid, file, world.servers[:1], days=7)
+    await later(world, 25)
+    assert await (await file.revision(at=await moment(grid))).read() == b"one two three"
+    with pytest.raises(UnlistedError) as error:
+        await file.revision(at=between)
+    assert [await (await file.revision(at=time)).read() for time in error.value.nearest] == [b"one two three"]
+
+
+@on_device(converges=False, group_bits=0)
+async def test_the_time_of_a_save_that_was_lost_with_seven_disks_gives_an_error_after_the_revival(world, grid):
+    world.history.complete = False
+    file = await grid.create(b"first")
+    await asyncio.sleep(60)
+    for server in world.servers[7:]:
+        server.kill()
+    await file.replace(b"second")
+    then = await moment(grid)
+    for server in world.servers[:7]:
+        server.wipe()
+    world.calm()
+    await asyncio.sleep(60)
+    other = world.device()
+    await outcome(other.run(other.grid.create(b"")))
+
+    async def revive_and_look(file):
+        assert await file.revive()
+        with pytest.raises(UnlistedError):
+            await file.revision(at=then)
+        assert await (await file.revision(at=then, partial=True)).read() == b"first"
+
+    await other.run(revive_and_look(other.grid.file(file.cap)))
