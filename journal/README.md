@@ -60,6 +60,7 @@ The sections below list every entry.
 - [A time gives its own version, or an error](exact-times.md)
 - [History that no key can erase](holds.md)
 - [How holds outlast repair and hand-overs](holds-through-repair.md)
+- [What a holder keeps, and what a file contained](what-a-midnight-had.md)
 - [A read shows only what stays, as far as seven holders can decide](only-what-stays.md)
 - [Restoring after a theft](restoring-after-a-theft.md)
 - [Write caps that are given out after an erasure](caps-after-an-erasure.md)
