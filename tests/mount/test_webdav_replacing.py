@@ -7,7 +7,7 @@ import os
 import random
 import resource
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from http.client import HTTPConnection
 
 import fsspec
@@ -148,9 +148,102 @@ def test_a_database_is_copied_over_its_backup_together_with_its_log(dav, root):
     assert set(contents(root).values()) == {SQLITE_MAGIC + b"live"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the request does not show whether the log will follow")
-def test_a_database_is_not_replaced_while_its_log_stays(dav, root):
-    files = {"db": SQLITE_MAGIC + b"old", "db-wal": b"log", "backup": SQLITE_MAGIC + b"new"}
+@pytest.fixture
+def send(dav, root, shared_grid, tmp_path):
+    """Gives one name the content of another, and says whether that was accepted."""
+    system, top = fsspec.filesystem("tenfold", home=str(shared_grid.home)), root.cap()
+
+    def send(way, source, target):
+        (local := tmp_path / "local").write_bytes(content := (root / source).open().read())
+        if way in ("PUT", "COPY", "MOVE"):
+            status = dav(way, *((target, content) if way == "PUT" else (source,)), Destination=dav.url + target).status
+            assert status in (201, 204, 403)
+            return status != 403
+        if way == "command":
+            return not shared_grid.cli("put", str(local), f"{top}/{target}", code=None).returncode
+        try:
+            if way == "open":
+                with system.open(f"{top}/{target}", "wb") as file:
+                    file.write(content)
+            elif way == "pipe":
+                system.pipe(f"{top}/{target}", content)
+            else:
+                getattr(system, way)(str(local) if way == "put" else f"{top}/{source}", f"{top}/{target}")
+        except tenfold.RefusedError:
+            return False
+        return True
+
+    return send
+
+
+def plant(root, files):
     for name, content in files.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).create(content)
-    assert (dav("MOVE", "backup", Destination=f"{dav.url}db").status, contents(root)) == (403, files)
+    return files
+
+
+UPLOADS = ["PUT", "COPY", "pipe", "open", "put", "cp", "command"]
+OLD, NEW = SQLITE_MAGIC + b"old", SQLITE_MAGIC + b"new"
+
+
+@pytest.mark.parametrize("way", [*UPLOADS, "MOVE", "mv"])
+def test_a_database_is_not_replaced_while_its_log_stays(root, send, way):
+    files = plant(root, {"db": OLD, "db-wal": b"log", "backup": NEW, "backup-wal": b"its log", "empty": b""})
+    assert not send(way, "backup", "db")
+    assert not send(way, "backup-wal", "db-wal"), "a copy of one file at a time would leave a mixed pair"
+    assert not send(way, "empty", "db"), "some programs empty a file before they send it"
+    assert contents(root) == files
+    (root / "db-wal").remove()
+    assert send(way, "backup", "db")
+    assert send(way, "backup-wal", "db-wal")
+    assert [contents(root)[name] for name in ("db", "db-wal")] == [NEW, b"its log"]
+
+
+@pytest.mark.parametrize("way", UPLOADS)
+def test_a_database_that_is_deleted_first_is_not_replaced_while_its_log_stays(root, send, way):
+    plant(root, {"db": OLD, "db-wal": b"log", "backup": NEW, "backup-wal": b"its log"})
+    (root / "db").remove()
+    assert not send(way, "backup", "db")
+    (root / "db-wal").remove()
+    assert send(way, "backup-wal", "db-wal")
+    assert send(way, "backup", "db")
+
+
+def test_a_log_that_overtakes_its_database_is_not_left_beside_the_old_one(root, send, monkeypatch):
+    plant(root, {"db": OLD, "backup": NEW, "backup-wal": b"its log"})
+    with monkeypatch.context() as patch:
+        patch.setattr("tenfold.client.directory.database_uploads._FOLLOWING_S", 0)
+        assert not send("PUT", "backup-wal", "db-wal")
+    assert send("PUT", "backup", "db")
+    assert send("PUT", "backup-wal", "db-wal")
+
+
+@pytest.mark.parametrize("way", ["PUT", "MOVE", "pipe", "mv"])
+def test_files_that_are_only_named_like_a_database_and_its_log_are_replaced(root, send, way):
+    plant(root, {"travel": b"a", "travel-journal": b"b", "new": b"c", "newer": b"d"})
+    assert send(way, "new", "travel")
+    assert send(way, "newer", "travel-journal")
+
+
+@pytest.mark.parametrize("way", ["COPY", "pipe", "put", "cp", "mv", "merge"])
+@pytest.mark.parametrize("has_other_log", [False, True])
+def test_one_call_replaces_a_database_and_its_log_or_neither(dav, root, shared_grid, tmp_path, way, has_other_log):
+    system, top = fsspec.filesystem("tenfold", home=str(shared_grid.home)), root.cap()
+    new, old = {"db-wal": b"its log", "db": NEW}, {"db": OLD, "db-wal": b"log"}
+    old |= {"db-journal": b"journal"} if has_other_log else {}
+    plant(root / "live", new), plant(root / "backup", old)
+    for name, content in new.items():
+        (tmp_path / name).write_bytes(content)
+    sources, targets = ([f"{top}/{folder}/{name}" for name in new] for folder in ("live", "backup"))
+    is_refused = has_other_log and way != "COPY"  # That removes what the source lacks.
+    with pytest.raises(tenfold.RefusedError, match="db-journal") if is_refused else nullcontext():
+        {
+            "COPY": lambda: dav("COPY", "live", Destination=f"{dav.url}backup"),
+            "pipe": lambda: system.pipe(dict(zip(targets, new.values(), strict=True))),
+            "put": lambda: system.put([str(tmp_path / name) for name in new], targets),
+            "cp": lambda: system.cp(sources, targets),
+            "mv": lambda: system.mv(sources, targets),
+            "merge": lambda: system.mv([f"{top}/live"], [f"{top}/backup"], recursive=True),
+        }[way]()
+    assert contents(root / "backup") == {f"backup/{name}": text for name, text in (old if is_refused else new).items()}

@@ -1,13 +1,14 @@
 """A database and its logs are one thing. SQLite and DuckDB find a log by its name, and play it into whatever is there.
 
 So a database is never given other content as a whole while a log stays beside it, or while a mount has it locked.
+Nor is a log while its database stays: a program that copies the two one by one would otherwise replace only that.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Container
+from collections.abc import AsyncIterator, Container, Iterable
 from contextlib import asynccontextmanager, nullcontext, suppress
 
-from tenfold.base.database_files import LOGS, SQLITE_MAGIC, database_of, starts_database
+from tenfold.base.database_files import LOG_INDEX, LOGS, SQLITE_MAGIC, database_of, starts_database
 from tenfold.client.api.file import File
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.entry import Entry, Kind
@@ -36,13 +37,13 @@ async def is_database(file: File | Revision) -> bool:
 
 
 def may_be_database(data: Data) -> bool:
-    if isinstance(data, bytes | bytearray | memoryview):
-        return starts_database(bytes(data[: len(SQLITE_MAGIC)]))
-    if not can_seek(data):
-        return True
-    offset, start = data.tell(), data.read(len(SQLITE_MAGIC))
-    data.seek(offset)
-    return starts_database(start)
+    return (start := start_of(data)) is None or starts_database(start)
+
+
+def logs_last(names: Iterable[str]) -> tuple[list[int], list[int]]:
+    """The positions of what a command copies first, and of what it copies only once all of that has succeeded."""
+    is_side = [bool(database_of(name)) for name in names]
+    return [at for at, one in enumerate(is_side) if not one], [at for at, one in enumerate(is_side) if one]
 
 
 @asynccontextmanager
@@ -68,26 +69,62 @@ async def unused(session: Session, entry: Entry, label: str) -> AsyncIterator[No
 async def replacing(
     session: Session, holder: Holder | None, entry: Entry, label: str, also: Container[str] = ()
 ) -> AsyncIterator[None]:
-    """The same for a block that gives a database or log other content. It also raises if a log would stay."""
-    (database,) = (
-        (await holder.table.get_each([name]))[0] if holder and (name := fold(database_of(entry.name))) else [None]
-    )
-    async with unused(session, entry, label), unused(session, database, name) if database else nullcontext():
-        if holder:
-            await check_logs(holder, entry, label, also)
+    """The same for a block that gives a database or log other content. It also raises if the other would stay.
+
+    `also` has the folded names beside it that the same command replaces.
+    """
+    async with unused(session, entry, label), together(holder, entry, label, also) if holder else nullcontext():
         yield
 
 
-async def check_logs(holder: Holder, entry: Entry, label: str, also: Container[str] = ()) -> None:
-    """`also` has the folded names beside it that the same command replaces."""
-    if entry.cap and entry.kind is Kind.FILE:
-        staying = [name for ending in LOGS if (name := fold(entry.name + ending)) not in also]
-        for log in filter(None, (await holder.table.get_each(staying))[0]):
-            if await _has_content(holder.session, log) and await is_database(holder.session.file(entry.cap)):
-                raise DatabaseError(
-                    f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
-                    " open and close the database, or remove the log"
-                )
+@asynccontextmanager
+async def together(holder: Holder, entry: Entry, label: str, also: Container[str]) -> AsyncIterator[None]:
+    session, database = holder.session, await database_beside(holder, entry.name)
+    async with unused(session, database, database.name) if database else nullcontext():
+        if database and is_log(entry.name) and fold(database.name) not in also and await has_content(session, entry):
+            raise DatabaseError(
+                f"{label!r} is the log of the database {database.name!r}, and is not replaced alone;"
+                " remove it, and copy the database before its log"
+            )
+        if (logs := await staying_logs(holder, entry.name, also)) and await holds_database(session, entry):
+            raise log_stays(label, logs[0])
+        yield
+
+
+def log_stays(label: str, log: Entry) -> DatabaseError:
+    return DatabaseError(
+        f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
+        " remove the log, or have the program that wrote it close the database"
+    )
+
+
+async def staying_logs(holder: Holder, name: str, also: Container[str]) -> list[Entry]:
+    found, _ = await holder.table.get_each([log for ending in LOGS if (log := fold(name + ending)) not in also])
+    return [log for log in found if log and await has_content(holder.session, log)]
+
+
+async def database_beside(holder: Holder, side_file: str) -> Entry | None:
+    (entry,) = (await holder.table.get_each([name]))[0] if (name := fold(database_of(side_file))) else [None]
+    return entry if entry and await holds_database(holder.session, entry) else None
+
+
+async def holds_database(session: Session, entry: Entry) -> bool:
+    return bool(entry.cap and entry.kind is Kind.FILE and await is_database(session.file(entry.cap)))
+
+
+def is_log(name: str) -> bool:
+    return bool(database_of(name)) and not name.endswith(LOG_INDEX)
+
+
+def start_of(data: Data) -> bytes | None:
+    """None if it cannot be read twice."""
+    if isinstance(data, bytes | bytearray | memoryview):
+        return bytes(data[: len(SQLITE_MAGIC)])
+    if not can_seek(data):
+        return None
+    offset, start = data.tell(), data.read(len(SQLITE_MAGIC))
+    data.seek(offset)
+    return start
 
 
 async def _has_lease(session: Session, file: File) -> bool:
@@ -99,7 +136,7 @@ async def _has_lease(session: Session, file: File) -> bool:
     return False
 
 
-async def _has_content(session: Session, log: Entry) -> bool:
+async def has_content(session: Session, log: Entry) -> bool:
     """SQLite may end a journal by zeroing its start."""
     with suppress(NotFoundError), vouched():
         return bool(log.cap and log.kind is Kind.FILE and any(await session.file(log.cap).read(0, len(SQLITE_MAGIC))))

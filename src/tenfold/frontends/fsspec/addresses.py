@@ -1,6 +1,7 @@
 """From fsspec's paths to places on the grid."""
 
 from collections import defaultdict
+from collections.abc import Container, Iterable
 from contextlib import suppress
 
 from tenfold.client.api.grid import Grid
@@ -37,6 +38,19 @@ def slots(trail: list[Entry], names: tuple[str, ...]) -> list[Slot]:
     holders = [entry.cap.index for entry in trail if entry.cap]
     depths = (min(step, len(holders) - 1) for step in range(len(names)))
     return [(holders[depth], tuple(map(fold, names[depth : step + 1]))) for step, depth in enumerate(depths)]
+
+
+class Targets:
+    """The paths that one call writes to. A database may be replaced together with its logs."""
+
+    def __init__(self, paths: Iterable[str] = ()) -> None:
+        self._names: defaultdict[str, set[str]] = defaultdict(set)
+        for path in paths:
+            parent, _, name = fold(path).rpartition("/")
+            self._names[parent].add(name)
+
+    def beside(self, path: str) -> Container[str]:
+        return self._names.get(fold(path).rpartition("/")[0], ())
 
 
 async def check_apart(grid: Grid, targets: list[str], sources: list[str]) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import posixpath
 from collections import Counter
+from collections.abc import Container
 from contextlib import nullcontext
 from itertools import compress, groupby
 from typing import NamedTuple
@@ -20,7 +21,7 @@ from tenfold.client.directory.trees.nesting import lies_in
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import patterns
-from tenfold.frontends.fsspec.addresses import Slot, slots
+from tenfold.frontends.fsspec.addresses import Slot, Targets, slots
 from tenfold.frontends.fsspec.patterns import Match, Pair, Paths
 from tenfold.frontends.links import leads_through_a_link
 
@@ -49,19 +50,25 @@ async def move(system: AsyncFileSystem, paths: Paths, to: Paths, recursive: bool
     patterns.check_independent(pairs)
     places = await each(pairs, lambda pair: asyncio.gather(*map(system._at, pair)))
     _check_apart([step for steps in await each(places, lambda pair: _steps(*pair)) for step in steps])
-    await each(pairs, lambda pair: system._mv_file(*pair))
+    targets = Targets(target for _, target in pairs)
+    for turn in databases.logs_last(target for _, target in pairs):
+        await each([pairs[at] for at in turn], lambda pair: system._mv_file(*pair, targets=targets))
 
 
-async def rename(source: GridPath, target: GridPath) -> None:
+async def rename(source: GridPath, target: GridPath, also: Container[str] = ()) -> None:
     """A directory that meets another is merged into it, as copying and removing would do."""
     entry, old = await asyncio.gather(source.entry(), target.find())
     if not _merges(entry, old):
-        async with databases.unused(target.grid, old, old.name) if old else nullcontext():
+        holder = await target.holder() if old else None
+        async with databases.replacing(target.grid, holder, old, old.name, also) if old else nullcontext():
             await source.rename(target)
         return
     if await lies_in(source.grid, await target.trail(), entry):
         raise IntoItselfError(source.name)
-    await each(await source.entries(), lambda child: rename(source / child.name, target / child.name))
+    names = [child.name for child in await source.entries()]
+    moving = set(map(fold, names))
+    for turn in databases.logs_last(names):
+        await each([names[at] for at in turn], lambda name: rename(source / name, target / name, moving))
     await source.remove()
 
 

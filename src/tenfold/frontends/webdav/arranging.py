@@ -6,6 +6,7 @@ from functools import partial
 from http import HTTPStatus
 
 from tenfold.client.api.blocking import GridPath
+from tenfold.client.directory import databases
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import IntoItselfError
 from tenfold.client.directory.trees.nesting import is_on, lies_in
@@ -53,7 +54,11 @@ class Arrangeable(Resource):
             rename = partial(source.rename, goal, replace=replace, if_version=next(iter(seen or ()), ""))
 
         async def move() -> None:
-            guard = old.guarded() if old else nullcontext()
+            guard = (
+                databases.replacing(goal.grid, await target.twin.holder(), old.entry, destination)
+                if old
+                else nullcontext()
+            )
             async with guard, vacated(target.twin, in_the_way.entry) if in_the_way else nullcontext():
                 await rename()
 

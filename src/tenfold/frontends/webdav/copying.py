@@ -4,13 +4,14 @@ Here nothing is removed until all is copied. What must replace a thing of anothe
 """
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.directory import databases
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.database_uploads import uploading
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -56,7 +57,8 @@ class _Copying:
         self._extra: list[GridPath] = []
         self._terms = terms
 
-    async def add(self, trail: list[Entry], target: GridPath, *, deep: bool) -> None:
+    async def add(self, trail: list[Entry], target: GridPath, *, deep: bool, also: Container[str] = ()) -> None:
+        """`also` has the names beside the target that this copy replaces or removes."""
         entry, replace = trail[-1], self._terms.replace
         old = await target.find() if replace else None
         if old and (old.kind is not entry.kind or (old.kind is Kind.DIRECTORY and not old.sole_name)):
@@ -68,7 +70,7 @@ class _Copying:
         elif entry.kind is Kind.FILE:
             assert trail[-2].cap
             source = GridPath(target.grid, trail[-2].cap, (entry.name,))
-            await by_name(source.entry, partial(self._add_file, target, old), entry)
+            await by_name(source.entry, partial(self._add_file, target, old, also), entry)
         else:
             await self._add_directory(trail, entry.cap, target, old, deep=deep)
 
@@ -80,13 +82,17 @@ class _Copying:
             self.waiting.pop()
         await each(self._extra, lambda there: there.remove(recursive=True))
 
-    async def _add_file(self, target: GridPath, old: Entry | None, entry: Entry) -> None:
+    async def _add_file(self, target: GridPath, old: Entry | None, also: Container[str], entry: Entry) -> None:
         if not entry.cap:
             raise PathError(f"{entry.name!r} is no longer a file")
         source, holder, versions = target.grid.path(entry.cap), await target.holder(), self._terms.versions
         mtime_ns = (await source.measure(entry)).mtime_ns
         guard = databases.unused(target.grid, old, old.name) if old else nullcontext()
-        async with source.downloaded() as data, guard if databases.may_be_database(data) else nullcontext():
+        async with (
+            source.downloaded() as data,
+            uploading(target, data, also),
+            guard if databases.may_be_database(data) else nullcontext(),
+        ):
             if not old:
                 upload = Upload(target.name, partial(replacing.rewound, data), entry.mode, mtime_ns)
                 made, was_free = await replacing.create(holder, upload, replace=self._terms.replace)
@@ -109,19 +115,23 @@ class _Copying:
     ) -> None:
         async def add_child(child: Entry) -> None:
             way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
-            await self.add(way, inside / child.name, deep=True)
+            await self.add(way, inside / child.name, deep=True, also=also)
 
         cap = await target.mkdir(mode=trail[-1].mode, exist_ok=self._terms.replace)
         inside, entered = target.grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
         self._terms.on_copied(source, cap)
         children = await target.grid.path(source).entries() if deep else []
         children = [child for child in children if not (child.cap and child.cap.index in entered)]
+        also = {fold(child.name) for child in children}
         if old:
-            copied = {fold(child.name) for child in children}
-            self._extra += [inside / there.name for there in await inside.entries() if fold(there.name) not in copied]
+            extra = [there.name for there in await inside.entries() if fold(there.name) not in also]
+            self._extra += [inside / name for name in extra]
+            also |= set(map(fold, extra))
         else:
             self._terms.on_made(cap)
-        await each([child for child in children if child.kind is not Kind.DIRECTORY], add_child, FILES_AT_ONCE)
+        files = [child for child in children if child.kind is not Kind.DIRECTORY]
+        for turn in databases.logs_last(file.name for file in files):
+            await each([files[at] for at in turn], add_child, FILES_AT_ONCE)
         await each([child for child in children if child.kind is Kind.DIRECTORY], add_child, 1)
 
 

@@ -7,7 +7,7 @@ from urllib.parse import quote
 from aiohttp import web
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.databases import check_logs
+from tenfold.client.directory.database_uploads import uploading
 from tenfold.client.directory.entry import Entry, Kind, OpenNote
 from tenfold.client.directory.location import Info
 from tenfold.client.local.scratch import scratch_file
@@ -134,9 +134,8 @@ async def upload(visit: Visit) -> web.Response:
         async for part in visit.request.content.iter_any():
             content.write(part)
         content.seek(0)
-        if visit["replace"] and (old := await place.find()):
-            await check_logs(await place.holder(), old, place.name)
-        await (place.put(content) if visit["replace"] else place.create(content))
+        async with uploading(place, content):
+            await (place.put(content) if visit["replace"] else place.create(content))
     return web.Response(status=204)
 
 
