@@ -17,7 +17,9 @@ from types import SimpleNamespace
 from tenfold.grid import ports, processes
 
 TENFOLD = [sys.executable, "-m", "tenfold"]
-_BEFORE_PROTOCOL_6 = "import tenfold.config.cooperative as c; c.FEATURES -= {'protocol-6'}; import tenfold.__main__"
+_BEFORE_PROTOCOL_6 = (
+    "import tenfold.config.cooperative as c; c.FEATURES -= {'protocol-6', 'protocol-7'}; import tenfold.__main__"
+)
 
 
 def tenfold(*arguments, stdin=b"", code=0, env=None, cwd=None, program=TENFOLD):

@@ -143,9 +143,10 @@ def check_shut_out(grid, cap):
             call()
 
 
-def test_a_new_grid_refuses_devices_of_earlier_releases(shared_grid):
+@pytest.mark.parametrize("protocol", [5, 6])
+def test_a_new_grid_refuses_devices_of_earlier_releases(shared_grid, protocol):
     cap = shared_grid.cli("put", "-", stdin=b"text").text
-    with speaking(5), api.connect_blocking(shared_grid.home) as grid:
+    with speaking(protocol), api.connect_blocking(shared_grid.home) as grid:
         check_shut_out(grid, cap)
     assert shared_grid.cli("get", cap).text == "text"
 
@@ -162,7 +163,7 @@ def test_an_upgraded_grid_serves_devices_of_the_last_release_until_its_keeper_sh
             file = older.create(b"text")
             with speaking(4), api.connect_blocking(servers.home) as oldest:
                 check_shut_out(oldest, file.cap)
-            assert "before 0.8.0 are then shut out" in tenfold("coop", "enable", "--dir", folder / "cooperative").text
+            assert "before 0.9.0 are then shut out" in tenfold("coop", "enable", "--dir", folder / "cooperative").text
             servers.cli("publish", folder / "cooperative" / "roster")
             wait_for(is_refused, timeout_s=5)  # Its sessions are still open.
         with speaking(5), api.connect_blocking(servers.home) as older:

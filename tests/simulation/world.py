@@ -37,7 +37,7 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group, bits_for, free_spot
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6, PROTOCOL_7
 from tenfold.protocol.wire.group_messages import News
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
@@ -76,7 +76,7 @@ class World:
     """
 
     def __init__(self, seed, group_bits=1, *, packets=False, protocol_6=True):
-        self.features = tuple(sorted(FEATURES if protocol_6 else FEATURES - {PROTOCOL_6}))
+        self.features = tuple(sorted(FEATURES if protocol_6 else FEATURES - {PROTOCOL_6, PROTOCOL_7}))
         """Those of its first roster."""
         self.old_files = False
         """While this is set, devices give history to no file or directory, like those before release 0.6.0."""

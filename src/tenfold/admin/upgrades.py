@@ -9,7 +9,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.wire.features import PROTOCOL_6, REQUIRED
+from tenfold.protocol.wire.features import PROTOCOL_6, PROTOCOL_7, REQUIRED
 
 NAMED_SERVERS = 10
 
@@ -25,6 +25,11 @@ def cost_of_waiting(features_on: Collection[str]) -> str:
         return (
             "a stolen device can still erase files for good, and older releases can still lose some; once servers and"
             " members have upgraded, 'tenfold coop enable' ends both"
+        )
+    if PROTOCOL_7 not in features_on:
+        return (
+            "while servers come and go, one liar can still bring back a file's older version; once servers and members"
+            " have upgraded to 0.9.0, 'tenfold coop enable' ends that"
         )
     return ""
 

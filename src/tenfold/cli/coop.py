@@ -43,7 +43,7 @@ from tenfold.errors import BadInputError, RefusedError
 from tenfold.frontends.gateway.site import write_page
 from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.membership.roster import Roster, ServerEntry
-from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6, REQUIRED
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6, PROTOCOL_7, REQUIRED
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -481,6 +481,7 @@ async def _enable(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         is_on = {*cooperative.roster.features}
         wanted = {arguments.feature, *REQUIRED} if arguments.feature else (REQUIRED - is_on or FEATURES)
+        wanted = wanted | {PROTOCOL_6} if PROTOCOL_7 in wanted else wanted
         lacking, overview = _not_yet_on(wanted, cooperative.roster), await _overview(arguments, cooperative)
         if all(server.state == "down" for server in overview.servers):
             raise RefusedError("nothing was changed: no server is up. If they were stopped to upgrade, add --stopped")
@@ -508,8 +509,9 @@ def _not_yet_on(features: Iterable[str], roster: Roster) -> list[str]:
 
 def _say_enabled(features: list[str]) -> None:
     print(f"It switches on {', '.join(features)}.")
-    if PROTOCOL_6 in features:
-        print("Servers and devices with a release before 0.8.0 are then shut out, until they upgrade.")
+    if PROTOCOL_6 in features or PROTOCOL_7 in features:
+        release = "0.9.0" if PROTOCOL_7 in features else "0.8.0"
+        print(f"Servers and devices with a release before {release} are then shut out, until they upgrade.")
 
 
 def _catch_up(arguments: argparse.Namespace) -> None:

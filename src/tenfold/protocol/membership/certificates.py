@@ -1,4 +1,4 @@
-"""Why a peer's view is believed. Seven servers cannot depose a holder, restart it on paper or name a council.
+"""Why a peer's view is believed. Seven servers cannot depose a holder, restart it on paper, or name or drop a council.
 
 Each such change needs a *certificate*: the signatures of eight servers that have been on the group's council. Three
 lying holders and four lying stand-ins are then too few. `server/membership/endorsing.py` says when a server signs.
@@ -20,7 +20,7 @@ from tenfold.format.crypto import Signer, is_signed
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, Tenure, Term, View
+from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, Stage, Tenure, Term, View
 
 ENDORSERS = 8
 _EARLIER_ENDORSERS = 4
@@ -52,7 +52,8 @@ def about_term(slot: int, term: Term) -> Subject:
 
 
 def about_council(council: Council) -> Subject:
-    return "council", (council.serial, council.members)
+    named = council.serial, council.members
+    return "council", (*named, council.stage) if council.stage else named
 
 
 def endorse(signer: Signer, group: Group, subject: Subject) -> bytes:
@@ -82,6 +83,8 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
         return known
     if len(view.councils) > MAX_COUNCILS:
         raise Refusal(Reason.TOO_LARGE, "the view names too many councils")
+    if view.councils[0].stage is Stage.NAMED:
+        raise Refusal(Reason.NOT_ADMITTED, "the hand-over to the council has no certificate")
     for slot, (bid, holder) in enumerate(zip(view.bids, view.holders, strict=True)):
         if holder.rank > bid.tenure.rank:
             raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")

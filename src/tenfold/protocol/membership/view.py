@@ -4,6 +4,7 @@ Every part of a view only ever rises, so views merge in any order and nobody has
 `quorum.py` says when a view can be relied on, and `certificates.py` when a peer's view is believed.
 """
 
+import enum
 import hashlib
 from functools import cached_property
 from typing import Annotated, Self
@@ -15,6 +16,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.keepers import Signature as Signature
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.roster import Key, Roster
+from tenfold.protocol.wire.features import PROTOCOL_7
 
 NO_SLOT = -1
 NO_VIEW = -1
@@ -80,16 +82,29 @@ class Term(Record, frozen=True):
         return self.tenure.number, self.tenure.server, self.run, self.nonce
 
 
+class Stage(enum.IntEnum):
+    """What a council's certificate says."""
+
+    UNSTAGED = 0
+    """The founders' council, or one from before `protocol-7`. Anyone may drop those before it."""
+    NAMED = 1
+    """It serves beside those before it."""
+    ALONE = 2
+    """It has all that was published without it, so those before it may be dropped."""
+
+
 class Council(Record, frozen=True):
     """The servers that remember a group's view, as drawn from the roster with this serial, which is its generation."""
 
     serial: Number
     members: Annotated[tuple[Key, ...], msgspec.Meta(min_length=1, max_length=COUNCIL_SIZE)]
     certificate: Certificate | None = None
+    stage: Stage = Stage.UNSTAGED
 
     @classmethod
     def of(cls, roster: Roster, group: Group) -> Self:
-        return cls(roster.serial, roster.placement.councillors(group))
+        stage = Stage.NAMED if PROTOCOL_7 in roster.features else Stage.UNSTAGED
+        return cls(roster.serial, roster.placement.councillors(group), None, stage)
 
 
 class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -157,7 +172,10 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
         holders = tuple(
             b if b != a and b.rank > a.rank else a for a, b in zip(self.holders, other.holders, strict=True)
         )
-        by_serial = {council.serial: council for council in (*other.councils, *self.councils)}
+        by_serial = {council.serial: council for council in self.councils}
+        for council in other.councils:
+            if not (own := by_serial.get(council.serial)) or own.stage < council.stage is Stage.ALONE:
+                by_serial[council.serial] = council
         oldest = max(self.councils[0].serial, other.councils[0].serial)
         councils = tuple(by_serial[serial] for serial in sorted(by_serial) if serial >= oldest)
         same = (bids, holders, councils) == (self.bids, self.holders, self.councils)

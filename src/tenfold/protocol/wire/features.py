@@ -6,7 +6,7 @@ cooperative sees to once enough servers report it. A new grid has them all from 
 
 from collections.abc import Collection
 
-PROTOCOL = 6
+PROTOCOL = 7
 OLDEST_PROTOCOL = 5
 """Two ends use the newest that both speak. A request that leaves before they have agreed must be of the oldest."""
 
@@ -16,7 +16,10 @@ REQUIRED = frozenset(["protocol-5", "history", "quota-list", "veiled-moves"])
 PROTOCOL_6 = "protocol-6"
 """Every change of protocol and format in release 0.8.0. It shuts out the servers and devices of earlier releases."""
 
-FEATURES: frozenset[str] = REQUIRED | {PROTOCOL_6}
+PROTOCOL_7 = "protocol-7"
+"""The same for release 0.9.0: a council is dropped only with a certificate."""
+
+FEATURES: frozenset[str] = REQUIRED | {PROTOCOL_6, PROTOCOL_7}
 
 
 def oldest_protocol(switched_on: Collection[str]) -> int:
@@ -25,5 +28,7 @@ def oldest_protocol(switched_on: Collection[str]) -> int:
     Release 0.7.0 is tolerated only in the middle of an upgrade. Under a roster without the required features, a peer
     of its protocol could as well run 0.6.0 or be unable to store what this release writes.
     """
+    if PROTOCOL_7 in switched_on:
+        return 7
     is_upgrading = REQUIRED.issubset(switched_on) and PROTOCOL_6 not in switched_on
-    return OLDEST_PROTOCOL if is_upgrading else PROTOCOL
+    return OLDEST_PROTOCOL if is_upgrading else 6

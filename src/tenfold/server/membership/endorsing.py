@@ -6,10 +6,12 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.polls import Answers
 from tenfold.protocol.membership import certificates, eras, quorum
-from tenfold.protocol.membership.view import NO_SLOT, Council, Tenure
+from tenfold.protocol.membership.view import NO_SLOT, Council, Stage, Tenure
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.server.membership import joining
 from tenfold.server.membership.local import Setback
@@ -21,7 +23,10 @@ _RECHECK_S = 0.02
 
 async def endorse(seat: Seat, asker: bytes, request: Endorse, is_silent: Callable[[bytes], bool]) -> Endorsed:
     council = Council.of(seat.local.book.roster, seat.group)
-    if request.slot == NO_SLOT:
+    if request.slot == NO_SLOT and request.holding:
+        council = replace(await _named(seat, request.number), stage=Stage.ALONE)
+        subject, agreed = certificates.about_council(council), await _has_handed_over(seat, council)
+    elif request.slot == NO_SLOT:
         subject = certificates.about_council(council)
         agreed = request.number == council.serial and await _may_name(seat, council)
     elif request.holding:
@@ -47,6 +52,38 @@ async def _may_name(seat: Seat, council: Council) -> bool:
     if len(council.members) <= len(present) and len(set(council.members).difference(present)) <= quorum.ROLLBACKS:
         return True
     return seat.may_hand_over(await seat.poll(seat.may_hand_over))
+
+
+async def _named(seat: Seat, serial: int) -> Council:
+    def find() -> Council | None:
+        return next((one for one in seat.view.councils if one.serial == serial and one.stage), None)
+
+    if not find() and serial > seat.view.councils[0].serial:
+        await seat.poll(lambda answers: bool(find()) or seat.is_polled(answers))
+    if not (council := find()):
+        raise Refusal(Reason.STALE, "this server knows of no such council")
+    return council
+
+
+async def _has_handed_over(seat: Seat, council: Council) -> bool:
+    """Whether that council by itself has all that was published without it. `model/dropping.py` checks this.
+
+    A liar may show the certificate with older bids, so it is not enough that the asker would pass the newer ones on.
+    """
+
+    def is_done() -> bool:
+        return seat.handed_to == council.serial or seat.view.councils[0].serial >= council.serial
+
+    is_queued = seat.handing_over.locked()
+    async with seat.handing_over:
+        if not (is_done() or is_queued):  # Or requests pile up behind publications that fail.
+            view = seat.view
+            with suppress(Setback):
+                await joining.publish(seat, view)
+                if not view.includes(seat.view):
+                    await joining.publish(seat, seat.view)
+                seat.handed_to = council.serial
+        return is_done()
 
 
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
