@@ -6,7 +6,10 @@ import pytest
 
 from tenfold.admin import notifying
 from tenfold.admin.notifying import Notifier, Schedule
-from tests.live_grid import LiveGrid, wait_for
+from tenfold.admin.overview import Overview
+from tenfold.base.tasks import stop
+from tenfold.protocol.membership.roster import ServerEntry
+from tests.live_grid import LiveGrid, is_alive, wait_for
 from tests.operations.page import status_page
 
 OK, WARNING, DANGER = range(3)
@@ -53,6 +56,35 @@ def test_a_command_that_fails_is_tried_again_later(tmp_path, monkeypatch, capsys
     assert "ended with exit code 5" in capsys.readouterr().err
 
 
+def test_a_command_that_is_given_up_leaves_no_process_behind(tmp_path):
+    async def give_up():
+        notifier = Notifier(f"cat | sh -c 'echo $$ > {pid}.new; mv {pid}.new {pid}; exec sleep 600'")
+        telling = asyncio.create_task(notifier.consider_failure("no network"))
+        await asyncio.to_thread(wait_for, pid.exists)
+        await stop([telling])
+
+    pid = tmp_path / "pid"
+    asyncio.run(give_up())
+    wait_for(lambda: not is_alive(int(pid.read_text())))
+
+
+def test_the_end_of_the_watch_is_reported_at_once(tmp_path):
+    async def watch():
+        notifier = Notifier(f"cat >> {tmp_path}/told")
+        await notifier.consider_failure("no network")
+        await notifier.consider_failure("this key is revoked", is_last=True)
+
+    asyncio.run(watch())
+    assert (tmp_path / "told").read_text().endswith("this key is revoked.\n")
+
+
+def test_no_line_of_a_report_begins_with_what_a_volunteer_chose(tmp_path):
+    server = ServerEntry(bytes(32), "host:1", 1, "", "~!echo hi", contact="me\n~!echo there")
+    asyncio.run(Notifier(f"cat > {tmp_path}/told").consider(Overview.of(1, [(server, None)])))
+    report = (tmp_path / "told").read_text()
+    assert "~!echo hi is down" in report and "\n~" not in f"\n{report}"
+
+
 def test_the_command_gets_the_report_of_a_real_grid(tmp_path):
     def report():
         told.unlink(missing_ok=True)
@@ -66,5 +98,5 @@ def test_the_command_gets_the_report_of_a_real_grid(tmp_path):
         grid.kill(0, 1, 2, 3)
         lines = report().splitlines()
         assert lines[0].startswith("danger Saves need 7 servers") and lines[2] == "6 of 10 servers answer."
-        assert sorted(line.partition(" is down")[0] for line in lines[3:]) == [f"server-{n}" for n in range(4)]
+        assert sorted(line.partition(" is down")[0] for line in lines[3:]) == [f"Server server-{n}" for n in range(4)]
         assert "needs a command, and --serve" in grid.cli("status", "--notify", "true", code=2).stderr.decode()

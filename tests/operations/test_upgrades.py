@@ -12,6 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import tenfold as api
 from tenfold.admin.overview import Overview
@@ -20,6 +21,8 @@ from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.grid.layout import Layout
 from tenfold.net import hello
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.prospects import relied_on
+from tenfold.protocol.membership.view import View
 from tests.frozen.archive import ARCHIVES, unpack
 from tests.live_grid import LiveGrid, is_alive, tenfold, wait_for
 from tests.simulation.machines import outcome
@@ -126,6 +129,48 @@ def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
     check(holders[:3])
     with pytest.raises(api.RefusedError, match="fewer than 7 holders"):
         check(holders[:4])
+
+
+@pytest.mark.parametrize(("state", "is_refused"), [("leaving", True), ("left", False), ("down", False)])
+def test_a_feature_stays_off_while_retired_servers_without_it_hand_over(tmp_path, state, is_refused):
+    roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(18)]).roster
+    roster = roster.amended(servers=tuple(replace(one, retired=at < 8) for at, one in enumerate(roster.servers)))
+    overview = Overview.of(roster.serial, [(replace(server, retired=False), None) for server in roster.servers])
+    for line, server in zip(overview.servers, roster.servers, strict=True):
+        line.state, line.features = (state, ()) if server.retired else ("up", ("wave",))
+    with pytest.raises(api.RefusedError, match="8 of 18 lack it") if is_refused else contextlib.nullcontext():
+        check_enough_have("wave", roster, overview)
+
+
+def test_a_roster_is_harmful_if_it_shuts_out_those_who_still_have_the_holders_shares(tmp_path):
+    roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(21)]).roster
+    view = View.first(roster, group := Group(roster.placement.bits, 0))
+    former = [key for key in view.everyone if key not in view.servers]
+    for count, is_harmful in (6, False), (7, True):
+        up = {*view.everyone} - {*former[:count]}
+        assert bool(relied_on(view, group, roster, view.everyone, up, set(), former[:count])) == is_harmful
+
+
+def last_release(folder):
+    """The environment that runs a copy of this release which claims to be the one before."""
+    package = shutil.copytree(Path(api.__file__).parent, folder / "tenfold")
+    with (package / "protocol/wire/features.py").open("a") as file:
+        file.write("\nPROTOCOL, FEATURES = 6, FEATURES - {PROTOCOL_7}\noldest_protocol = lambda _: 6\n")
+    return {"PYTHONPATH": str(folder)}
+
+
+def test_servers_that_a_roster_shuts_out_count_as_down(tmp_path):
+    with LiveGrid(folder := tmp_path / "grid", protocol_6=False) as grid:
+        cap, old = grid.cli("put", "-", stdin=b"text").text, last_release(tmp_path / "last")
+        tenfold("coop", "enable", "--dir", folder / "cooperative")
+        grid.kill(*range(4))
+        grid.command("start", *range(4), env=old)
+        refusal = grid.cli("publish", folder / "cooperative/roster", code=4).stderr.decode()
+        assert "shuts out the release of these servers" in refusal and "server-3" in refusal
+        assert grid.cli("get", cap).text == "text"
+        grid.cli("publish", folder / "cooperative/roster", "--force")
+        assert grid.cli("status", code=3).text.count("down, release too old") == 4
+        assert "the roster shuts out the release on server-0" in grid.cli("doctor", code=1).text
 
 
 @contextlib.contextmanager

@@ -32,6 +32,7 @@ from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
+from tenfold.protocol.wire.features import shuts_out
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
 from tenfold.protocol.wire.status_messages import (
@@ -83,6 +84,8 @@ class Census:
         """The servers that could not be asked, for want of a name server. They may well be up."""
         self.resting: set[bytes] = set()
         """Those whose last answer was that they have used up the month's traffic."""
+        self.too_old: dict[bytes, Status] = {}
+        """Those that `all_statuses` last counted as down, because the roster shuts their release out."""
         self._heard: set[bytes] = set()
         """The servers that have answered anything, however late."""
         self._slow: set[bytes] = set()
@@ -162,7 +165,9 @@ class Census:
         servers = listed_servers(book)
         statuses = await self.statuses(servers)
         self._check_names()
-        return dict(zip(servers, statuses, strict=True))
+        found = dict(zip(servers, statuses, strict=True))
+        self.too_old = {server.key: one for server, one in found.items() if one and is_too_old(one, book.roster)}
+        return {server: None if server.key in self.too_old else one for server, one in found.items()}
 
     async def blockage(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Blockage:
         answering = {server: status for server, status in statuses.items() if status and not is_hung(status)}
@@ -185,7 +190,7 @@ class Census:
         polls = await asyncio.gather(*(poll(group) for group in unpolled_groups(roster, answers) if group in views))
         found = find_blockage(roster, answers, views, dict(polls))
         hung = {server.key for server, status in statuses.items() if status and is_hung(status)}
-        answered_before = (self._heard | self.nameless) & {*found.servers, *found.councillors} - hung
+        answered_before = (self._heard | self.nameless) & {*found.servers, *found.councillors} - {*hung, *self.too_old}
         most_were_slow = 2 * len(self._slow & self._heard) > len(self._heard)
         return found._replace(doubtful=bool(answered_before) or most_were_slow)
 
@@ -385,6 +390,11 @@ class Census:
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
     """Every server that is not revoked, at its present address."""
     return [server for entry in book.roster.servers if (server := book.find(entry.key))]
+
+
+def is_too_old(status: Status, roster: Roster) -> bool:
+    """Such a server still tells the keeper's tools how it is, but no device or server under that roster uses it."""
+    return not status.is_for_guest and shuts_out(roster.features, status.features)
 
 
 def _is_elsewhere(server: ServerEntry) -> bool:

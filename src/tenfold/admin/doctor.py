@@ -22,7 +22,7 @@ from tenfold.admin.groups import (
     no_room_advice,
     what_is_full,
 )
-from tenfold.admin.overview import STALLED_MS
+from tenfold.admin.overview import STALLED_MS, state_of
 from tenfold.admin.suspects import find_suspects
 from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.base import system
@@ -91,6 +91,12 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 *_room(answers, blockage),
             ):
                 yield finding
+            too_old = {one: status for one in answers if (status := census.too_old.get(one.key))}
+            if shut_out := [one for one, status in too_old.items() if state_of(status, one.retired) != "left"]:
+                yield _problem(
+                    f"the roster shuts out the release on {_names(shut_out, NAMED_SERVERS)}, so those count as down;"
+                    " have them upgraded, retired ones too, since they still have shares"
+                )
             if resting := [server for server in servers if server.key in census.resting]:
                 yield _note(
                     f"today's traffic is used up on {_names(resting, NAMED_SERVERS)}. The shares there are kept:"

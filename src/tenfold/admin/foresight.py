@@ -35,13 +35,16 @@ async def missed_under(
     up = {server.key: server for server, status in statuses.items() if status}
     up_now = up | {server.key: server for server in shut_out}
     leaving = {server.key for server, status in statuses.items() if status and status.leaving}
+    told = zip(shut_out, await census.statuses(shut_out), strict=True)
+    owing = [server.key for server, status in told if status and status.owed_files]
 
     async def missed(group: Group) -> set[bytes]:
+        former = [key for key in owing if roster.has_sat(key, group)]
         asked = [key for key in roster.placement.councillors(group) if key in up]
         asked += (server.key for server in shut_out if roster.has_sat(server.key, group))
         replies = await census.ask_all([up_now[key] for key in asked], Poll(group))
         views = [seen.view for seen in replies if isinstance(seen, Seen) and seen.view]
-        harmed = [keys for view in views if (keys := relied_on(view, group, roster, up_now, up, leaving))]
+        harmed = [keys for view in views if (keys := relied_on(view, group, roster, up_now, up, leaving, former))]
         return {key for keys in harmed for key in keys} if 2 * len(harmed) > len(views) else set()
 
     if not roster.founded:

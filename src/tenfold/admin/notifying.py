@@ -10,6 +10,7 @@ import sys
 
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict, warnings
+from tenfold.base import system
 
 SETTLE_S = 120.0
 """Servers that restart are back by then."""
@@ -55,11 +56,13 @@ class Notifier:
         tone, headline = verdict(grid)
         await self._tell(_RANKS.get(tone, 0), headline, _report(grid, headline))
 
-    async def consider_failure(self, why: str) -> None:
-        await self._tell(_RANKS["bad"], "The servers cannot be asked", f"The servers cannot be asked: {why}.\n")
+    async def consider_failure(self, why: str, *, is_last: bool = False) -> None:
+        """`is_last` says that the watch ends with this, so that there is no waiting for it to pass."""
+        headline = "The servers cannot be asked"
+        await self._tell(_RANKS["bad"], headline, f"{headline}: {why}.\n", is_last=is_last)
 
-    async def _tell(self, rank: int, headline: str, report: str) -> None:
-        if not self._schedule.is_due(rank, now := asyncio.get_running_loop().time()):
+    async def _tell(self, rank: int, headline: str, report: str, *, is_last: bool = False) -> None:
+        if not (self._schedule.is_due(rank, now := asyncio.get_running_loop().time()) or is_last):
             return
         if failure := await self._run(_LEVELS[rank], headline, report):
             print(f"tenfold: the --notify command {failure}; it is tried again in ten minutes", file=sys.stderr)
@@ -71,24 +74,32 @@ class Notifier:
         """Returns what went wrong. Volunteers choose their servers' names, so no text becomes part of the command."""
         environment = os.environ | {"TENFOLD_LEVEL": level, "TENFOLD_HEADLINE": headline}
         try:
-            child = await asyncio.create_subprocess_shell(self._command, asyncio.subprocess.PIPE, env=environment)
+            child = await asyncio.create_subprocess_shell(
+                self._command, asyncio.subprocess.PIPE, env=environment, start_new_session=True
+            )
         except OSError as error:
             return f"could not start: {error.strerror}"
+        has_ended = False
         try:
             await asyncio.wait_for(child.communicate(report.encode()), COMMAND_S)
+            has_ended = True
         except TimeoutError:
             return f"did not end within {COMMAND_S:g} s"
         finally:
-            if child.returncode is None:
-                child.kill()
+            if not has_ended:  # A mailer that woke later would send an outdated report.
+                system.kill_with_children(child.pid)
+                await child.wait()
         return f"ended with exit code {child.returncode}" if child.returncode else ""
 
 
 def _report(grid: Overview, headline: str) -> str:
+    """Each line begins with fixed words, since some mailers run a line that begins with `~!`."""
     lines = [f"{sentence}." for sentence in dict.fromkeys([headline, *warnings(grid)])]
     lines += filter(None, [grid.losses.advice, f"{grid.servers_up:,} of {len(grid.servers):,} servers answer."])
     lines += grid.backlog.sentences()
     for server in grid.servers:
         if server.state != "up" or server.charges:
-            lines.append(f"{server.name} is {server.standing}{server.contact and f' (contact: {server.contact})'}.")
-    return "".join(f"{line}\n" for line in lines)
+            lines.append(
+                f"Server {server.name} is {server.standing}{server.contact and f' (contact: {server.contact})'}."
+            )
+    return "".join(f"{' '.join(line.split())}\n" for line in lines)

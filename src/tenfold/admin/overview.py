@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple, Self
 
@@ -55,6 +56,8 @@ class ServerLine(msgspec.Struct):
     """Its monthly limit is below what it needs."""
     lacks_quotas: bool = False
     """It goes by those of an earlier roster."""
+    too_old: bool = False
+    """It runs, but counts as down, because the roster shuts its release out."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -73,6 +76,8 @@ class ServerLine(msgspec.Struct):
 
     @property
     def standing(self) -> str:
+        if self.too_old:
+            return "down, release too old"
         if self.resting:
             return "down, out of traffic"
         if self.charges and self.state != "down":
@@ -198,6 +203,16 @@ class Stocktake(NamedTuple):
     """What it was made from."""
 
 
+def _note_too_old(overview: Overview, servers: Iterable[ServerEntry], too_old: Mapping[bytes, Status]) -> None:
+    """A retired one is listed too, until it has handed everything over."""
+    lines = {line.id: line for line in overview.servers}
+    for server in servers:
+        if (status := too_old.get(server.key)) and state_of(status, server.retired) != "left":
+            line = lines.setdefault(server.key.hex(), ServerLine.of(server, None))
+            line.too_old, line.release, line.features = True, status.release, status.features
+    overview.servers = list(lines.values())
+
+
 async def take_overview(census: Census, book: AddressBook) -> Overview:
     return (await take_stock(census, book)).overview
 
@@ -214,6 +229,7 @@ async def take_stock(census: Census, book: AddressBook) -> Stocktake:
         answering = [server for server, status in statuses.items() if status]
         statuses.update(zip(answering, await census.statuses(answering, silent, heard), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))
+    _note_too_old(overview, statuses, census.too_old)
     ahead_s = {server.key.hex(): off for server, off in (await census.wrong_clocks(statuses)).servers_s.items()}
     for line in overview.servers:
         line.clock_ahead_s = ahead_s.get(line.id, 0)

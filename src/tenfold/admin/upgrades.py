@@ -35,16 +35,27 @@ def cost_of_waiting(features_on: Collection[str]) -> str:
 
 
 def check_enough_have(feature: str, roster: Roster, overview: Overview) -> None:
-    """Nine in ten must, and enough of every group for a save. A server that is down is taken to lack it."""
+    """Nine in ten must, and enough of every group for a save. A server that is down is taken to lack it.
+
+    A retired server counts for as long as it hands over, in every group that it may have shares of.
+    """
     ids = {server.id for server in overview.servers if feature in server.features}
-    having = {key for key in roster.by_key if key.hex() in ids}
+    busy = {server.id for server in overview.servers if server.state not in ("left", "down")}
     placement = roster.placement
-    lacking = [server.name for server in placement.servers if server.key not in having]
-    short = sum(
-        len(having.intersection(placement.councillors(group)[:TOTAL_SHARES])) < WRITE_QUORUM
-        for group in Group(0, 0).at(placement.bits)
-    )
-    if 10 * len(lacking) > len(placement.servers):
+    placed = {server.key for server in placement.servers}
+    leaving = [server for server in roster.servers if server.key not in placed and server.key.hex() in busy]
+    servers = [*placement.servers, *leaving]
+    lacking = [server.name for server in servers if server.key.hex() not in ids]
+
+    def is_short(group: Group) -> bool:
+        holders = (
+            *placement.councillors(group)[:TOTAL_SHARES],
+            *(one.key for one in leaving if roster.has_sat(one.key, group)),
+        )
+        return sum(key.hex() not in ids for key in holders) > TOTAL_SHARES - WRITE_QUORUM
+
+    short = sum(map(is_short, Group(0, 0).at(placement.bits)))
+    if 10 * len(lacking) > len(servers):
         cause = "it needs nine servers in ten"
     elif short:
         cause = f"{counted(short, 'group')} of files would have fewer than {WRITE_QUORUM} holders with it"
@@ -52,5 +63,5 @@ def check_enough_have(feature: str, roster: Roster, overview: Overview) -> None:
         return
     names = ", ".join(lacking[:NAMED_SERVERS]) + (", ..." if lacking[NAMED_SERVERS:] else "")
     raise RefusedError(
-        f"{feature!r} stays off: {cause}, and {len(lacking)} of {len(placement.servers)} lack it or are down ({names})"
+        f"{feature!r} stays off: {cause}, and {len(lacking)} of {len(servers)} lack it or are down ({names})"
     )

@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
-from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival
+from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival, is_too_old
 from tenfold.admin.foresight import missed_under, shut_out_of
 from tenfold.cli.options import add_home
 from tenfold.config.device import Device, load_device
@@ -99,12 +99,20 @@ async def _check_harmless(
     if staying := [server for server in shut_out if _takes_own_key(server, roster)]:
         statuses = {**statuses, **dict(zip(staying, await census.statuses(staying), strict=True))}
         shut_out = [server for server in shut_out if server not in staying]
-    if not (missed := await missed_under(roster, census, statuses, shut_out)):
+    too_old = {server: status for server, status in statuses.items() if status and is_too_old(status, roster)}
+    statuses = {server: None if server in too_old else status for server, status in statuses.items()}
+    outdated = [server for server, status in too_old.items() if not is_too_old(status, present.roster)]
+    if not (missed := await missed_under(roster, census, statuses, [*shut_out, *outdated])):
         return
     running, causes = {server.key for server in shut_out}, []
     if names := ", ".join(server.name for server in missed if server.key in running):
         causes.append(f"It shuts out or moves these servers, which are running: {names}.")
-    if names := ", ".join(server.name for server in missed if server.key not in running):
+    old = {server.key for server in too_old}
+    if names := ", ".join(server.name for server in missed if server.key in old):
+        causes.append(
+            f"It shuts out the release of these servers, which must upgrade even if they are retired: {names}."
+        )
+    if names := ", ".join(server.name for server in missed if server.key not in running | old):
         causes.append(
             f"It counts on these servers that do not answer: {names}. Start them, or retire them with --gone."
         )

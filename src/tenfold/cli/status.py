@@ -18,12 +18,12 @@ from tenfold.cli.table import print_table
 from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
-from tenfold.errors import BadInputError, UnavailableError
+from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tenfold.format.crypto import tagged_hash
 from tenfold.protocol.audit.naming import REMEMBERED_DAYS
 from tenfold.protocol.membership.approvals import has_own_key, needs_approval
 from tenfold.protocol.membership.handicaps import CLOSED
-from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 
@@ -59,9 +59,9 @@ async def _status(arguments: argparse.Namespace) -> int:
         async def look() -> Stocktake:
             try:
                 found = await take_stock(census, book)
-            except UnavailableError as error:
+            except (UnavailableError, RefusedError) as error:
                 if notifier:
-                    await notifier.consider_failure(str(error))
+                    await notifier.consider_failure(str(error), is_last=isinstance(error, RefusedError))
                 raise
             device.keep(book)
             if notifier:
@@ -69,7 +69,7 @@ async def _status(arguments: argparse.Namespace) -> int:
             return found
 
         if arguments.serve:
-            secret = tagged_hash("status-page", device.identity.signer.seed)[:16].hex()  # Scrapers need it to last.
+            secret = _page_secret(device.identity, book.roster)
             await serve(
                 arguments.serve, secret, look, lambda: print(f"Open http://{arguments.serve}/{secret}/", flush=True)
             )
@@ -83,6 +83,12 @@ async def _status(arguments: argparse.Namespace) -> int:
             print(f"Risk:   {cost}")
         _print_readiness(book.roster)
     return UnavailableError.exit_code if verdict(grid)[0] == "bad" else 0
+
+
+def _page_secret(identity: Identity, roster: Roster) -> str:
+    """Scrapers need it to last. It changes only when a stolen device or a former keeper could otherwise derive it."""
+    keys = identity.signer, identity.device, identity.own if roster.term else None
+    return tagged_hash("status-page", b"".join(key.seed for key in keys if key))[:16].hex()
 
 
 def _print(grid: Overview) -> None:

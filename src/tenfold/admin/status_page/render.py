@@ -37,6 +37,13 @@ def render(overview: Overview, taken: datetime) -> str:
     )
 
 
+_TROUBLES = {
+    "disk failing": "a failing disk",
+    "unreachable": "a closed port",
+    "lacks history": "earlier versions that cannot be fetched",
+}
+
+
 def verdict(overview: Overview) -> tuple[str, str]:
     """The worst news in one sentence, and its tone."""
     files = overview.files_by_shares
@@ -71,7 +78,9 @@ def verdict(overview: Overview) -> tuple[str, str]:
         )
     if weak := sum(files[:WRITE_QUORUM]):
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
-    for state, trouble in ("disk failing", "a failing disk"), ("unreachable", "a closed port"):
+    if too_old := [server.name for server in overview.servers if server.too_old]:
+        return "weak", f"The roster shuts out the release on {_some(too_old)}; have it upgraded"
+    for state, trouble in _TROUBLES.items():
         if unfit := sum(server.state == state for server in overview.servers):
             return "weak", f"{counted(unfit, 'server')} with {trouble}"
     charged = [server.charges for server in overview.servers if server.charges]

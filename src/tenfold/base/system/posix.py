@@ -124,3 +124,9 @@ def _opened(path: Path) -> Iterator[int]:
         yield folder
     finally:
         os.close(folder)
+
+
+def kill_with_children(pid: int) -> None:
+    """Ends a process that was started in a new session, and all that it has started."""
+    with suppress(ProcessLookupError, PermissionError):  # macOS gives the second if only zombies are left.
+        os.killpg(pid, signal.SIGKILL)

@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import stat
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -165,3 +166,7 @@ def _as_os_error(path: str | Path) -> Iterator[None]:
 
 def share_one_heap() -> None:
     pass
+
+
+def kill_with_children(pid: int) -> None:
+    subprocess.run(["taskkill", "/F", "/T", "/PID", str(pid)], capture_output=True, check=False)

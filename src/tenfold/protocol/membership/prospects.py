@@ -4,7 +4,7 @@
 Those that have `left` still answer polls, but take no slot.
 """
 
-from collections.abc import Container, Set
+from collections.abc import Collection, Container, Set
 
 from tenfold.protocol.file.quorums import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import quorum
@@ -26,14 +26,22 @@ def short_councils(roster: Roster, up: Container[bytes], left: Container[bytes])
 
 
 def relied_on(
-    view: View, group: Group, roster: Roster, up_now: Container[bytes], up: Container[bytes], leaving: Set[bytes]
+    view: View,
+    group: Group,
+    roster: Roster,
+    up_now: Container[bytes],
+    up: Container[bytes],
+    leaving: Set[bytes],
+    owing: Collection[bytes] = (),
 ) -> tuple[bytes, ...]:
     """The servers of which the roster would leave too few, in a group that has enough now. None if it does no harm.
 
     A roster that ends a key moves the group to its new council, if a majority of that is there to take it over.
+    Each of those that it shuts out while they are `owing` shares may have the only copy of some holder's.
     """
-    if sum(key in up for key in view.servers) < READ_QUORUM <= sum(key in up_now for key in view.servers):
-        return view.servers
+    former = [key for key in owing if key not in view.servers]
+    if sum(key in up for key in view.servers) - len(former) < READ_QUORUM <= sum(key in up_now for key in view.servers):
+        return *view.servers, *former
     present, named = view.councils[-1], Council.of(roster, group)
     can_move = sum(key in up for key in named.members) >= quorum.majority(named)
     future = named if can_move and present.serial < roster.generation(group) else present

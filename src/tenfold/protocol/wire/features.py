@@ -32,3 +32,8 @@ def oldest_protocol(switched_on: Collection[str]) -> int:
         return 7
     is_upgrading = REQUIRED.issubset(switched_on) and PROTOCOL_6 not in switched_on
     return OLDEST_PROTOCOL if is_upgrading else 6
+
+
+def shuts_out(switched_on: Collection[str], had: Collection[str]) -> bool:
+    """Whether a roster with these features turns away a release that has only those."""
+    return any(feature in switched_on and feature not in had for feature in (PROTOCOL_6, PROTOCOL_7))
