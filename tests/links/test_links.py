@@ -78,7 +78,8 @@ def test_a_followed_folder_is_renewed_by_the_commands_that_change_it(grid, membe
     grid.cli("mv", top / "d/old", top / "private")
     assert [*files_of(member, address)] == ["e/new"]
     (top / "d").unshare()
-    assert address not in [link.address for link in member.links.all()]
+    assert [link.has_ended for link in member.links.all() if link.address == address] == [True]
+    assert not files_of(member, address)
 
 
 def test_a_followed_folder_is_renewed_by_a_synced_folder(grid, member, top, tmp_path):

@@ -69,10 +69,13 @@ def _described(link: Link) -> dict[str, object]:
         "expires": link.expires.isoformat(),
         "bytes": link.most_bytes,
         "ready": link.is_ready,
+        "ended": link.has_ended,
     }
 
 
 def _kind(link: Link) -> str:
+    if link.has_ended:
+        return "ended"
     return "unfinished" if not link.is_ready else "follows" if link.follows else "copy"
 
 

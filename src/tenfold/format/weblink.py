@@ -9,7 +9,7 @@ import base64
 import binascii
 import re
 import struct
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -75,10 +75,12 @@ class Listed(msgspec.Struct, frozen=True):
     """The index and the number, in decimal, of the file's version when it was listed, and of its pointer's."""
 
 
-class Manifest(msgspec.Struct, frozen=True):
+class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     is_folder: bool
     files: tuple[Listed, ...]
+    state: Literal["", "ended", "partial"] = ""
+    """Of a followed folder: it is gone, or has files that the link cannot take."""
 
 
 class Record(NamedTuple):

@@ -12,7 +12,9 @@ from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format import pointer, tree
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tenfold.peers.fetch import compute, rejoined
 from tenfold.peers.gathering import FetchError
 
@@ -45,8 +47,13 @@ class Version(NamedTuple):
         return b"".join([records for _, records in shares] + [proof[node] for node in around])
 
 
+def is_closed(header: Header) -> bool:
+    """By a move out of a share, which may have been called off. See `write/removed.py`."""
+    return len(header.section(Tag.MOVED_OUT)) == KEY_BYTES
+
+
 async def newest(session: Session, index: bytes) -> Version:
-    """A file in a trash counts as deleted."""
+    """A file in a trash counts as deleted. So does one that a move has closed: only writers see the verdict."""
     with suppress(NotFoundError):  # A pointer's file may have been replaced between the two lookups.
         return await _through_pointers(session, VerifyCap(index))
     return await _through_pointers(session, VerifyCap(index))
@@ -61,7 +68,7 @@ async def _through_pointers(session: Session, cap: Cap | None) -> Version:
         steps.append(Step(header.raw, await session.file(judge).number_shown() if announced and judge else b""))
         if section := announced or header.section(Tag.SUCCESSOR):
             cap = pointer.successor_in(section, cap)
-        elif header.section(Tag.REMOVED) == TRASHED:
+        elif header.section(Tag.REMOVED) == TRASHED or is_closed(header):
             raise DeletedError("the file is in the trash")
         else:
             return Version(file, snapshot, steps)

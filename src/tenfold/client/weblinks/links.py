@@ -64,6 +64,8 @@ class Link:
     expires: datetime
     most_bytes: int
     is_ready: bool
+    has_ended: bool
+    """What it follows has been removed, or has got fresh keys. It opens nothing."""
 
 
 class Links:
@@ -106,7 +108,7 @@ class Links:
         try:
             with preparing():
                 await self._register.add(row)
-                ready, listed = await (self._follow(place, row) if follow else self._copy(place, files, row))
+                ready, listed = await (self._follow if follow else self._copy)(place, files, row)
                 ready = replace(ready, expires_s=await self._now_s() + lasts_s, is_ready=True)
                 record = self._record(ready, Manifest(row.name, cap.directory, listed))
                 await member.file(row.record).create(record, None, new_key=True, shared=True, history=False)
@@ -153,9 +155,9 @@ class Links:
         """Returns the rows that have not expired."""
         rows = await self._free_expired(await self._register.read())
         for row in rows:
-            if row.is_ready and row.followed:
+            if row.is_ready and row.follows:
                 await _or_warn(partial(self._renew, row), f"the link to {row.path} may show an older list of files")
-        return await self._living() if any(row.followed for row in rows) else rows
+        return await self._living() if any(row.follows for row in rows) else rows
 
     # ---- Making ----
 
@@ -178,12 +180,14 @@ class Links:
 
         return row, tuple(filter(None, await each(enumerate(files.items()), copy, _COPIES_AT_ONCE)))
 
-    async def _follow(self, place: GridPath, row: Row) -> tuple[Row, tuple[Listed, ...]]:
-        cap = await place.read_cap()
+    async def _follow(self, place: GridPath, files: dict[str, Entry], row: Row) -> tuple[Row, tuple[Listed, ...]]:
+        member, cap, top = self._member, await place.read_cap(), (await place.entry()).cap
+        await each(dict.fromkeys([top, *(entry.cap for entry in files.values())]), partial(contents.reopen, member))
         if not cap.directory:
-            return row, (await contents.followed(self._member, "", cap),)
-        await self._mark((await place.entry()).cap, row.expires_s)
-        return replace(row, folder=cap.body), await contents.followed_in(self._member.path(cap))
+            return row, (await contents.followed(member, "", cap),)
+        await self._mark(top, row.expires_s)
+        found = await contents.files_under(member.path(cap))
+        return replace(row, folder=cap.body), await contents.followed_in(member, found)
 
     async def _mark(self, folder: Cap | None, until_s: int) -> None:
         """Has every device that changes the folder renew its member's links. See `renewing.py`."""
@@ -203,23 +207,44 @@ class Links:
 
     async def _renew(self, row: Row) -> None:
         """It looks again after each save, since another device may have seen a later change and found no need."""
-        assert row.followed
-        file, folder = self._member.file(row.record), self._member.path(row.followed)
+        file = self._member.file(row.record)
         for _ in range(_RENEWAL_ATTEMPTS):
             try:
                 async with file.snapshot() as version:
                     old = Record.parse(await version.read()).manifest(row.code.key)
             except DeletedError:
                 return
-            try:
-                files = await contents.followed_in(folder, old.files)
-            except DeletedError:  # It must not take the fresh key, since whoever was removed may have its address.
-                log.warning("the link to %s has ended, since that folder is deleted or has fresh keys", row.path)
-                return await self._end(row)
-            if files == old.files:
-                return
+            if not row.followed:
+                return await self._note(row, has_ended=not await contents.is_served(self._member, old.files[0].index))
+            new, problem = await self._manifest_now(row, row.followed, old)
+            if new == old:
+                if problem:
+                    log.warning("the link to %s lacks the newer files: %s", row.path, problem)
+                return await self._note(row, has_ended=new.state == "ended")
             with suppress(ConflictError, DeletedError):
-                await file.replace(self._record(row, replace(old, files=files)), if_version=version.stat.version)
+                await file.replace(self._record(row, new), if_version=version.stat.version)
+
+    async def _manifest_now(self, row: Row, folder: Cap, old: Manifest) -> tuple[Manifest, TenfoldError | None]:
+        """What has left the folder is dropped even if nothing can be added, in which case the reason comes too.
+
+        The link never takes a folder's fresh key, since whoever was removed from that may have its address.
+        """
+        found = None
+        if await contents.is_served(self._member, folder.index):
+            with suppress(DeletedError):
+                found = await contents.files_under(self._member.path(folder), is_limited=False)
+        if found is None:
+            return replace(old, files=(), state="ended"), None
+        try:
+            new = replace(old, files=await contents.followed_in(self._member, found, old.files), state="")
+            self._record(row, new)  # That refuses a list which is too long.
+            return new, None
+        except TenfoldError as error:
+            return replace(old, files=contents.still_in(found, old.files), state="partial"), error
+
+    async def _note(self, row: Row, *, has_ended: bool) -> None:
+        if has_ended != row.has_ended and await self._register.update(replace(row, has_ended=has_ended)) and has_ended:
+            log.warning("link %s to %s has ended, since that was removed or has fresh keys", _id(row), row.path)
 
     async def _living(self) -> list[Row]:
         expired = await self._expired(rows := await self._register.read())
@@ -257,9 +282,8 @@ class Links:
         sites = sites_in(self._member.peers.groups.roster)
         address = f"{sites.page}#{row.code}" if sites and row.is_ready else ""
         expires = date_of(row.expires_s * 10**6)
-        return Link(
-            _id(row), address, row.path, row.name, row.is_folder, row.follows, expires, row.most_bytes, row.is_ready
-        )
+        terms = row.follows, expires, row.most_bytes
+        return Link(_id(row), address, row.path, row.name, row.is_folder, *terms, row.is_ready, row.has_ended)
 
     async def _now_s(self) -> int:
         """By the servers, so that one device's wrong date frees no link."""

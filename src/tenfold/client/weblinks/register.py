@@ -30,6 +30,8 @@ class Row(msgspec.Struct, frozen=True):
     folder: bytes = b""
     """The read cap of the folder that it follows."""
     is_ready: bool = False
+    has_ended: bool = False
+    """What it follows was gone at the last renewal."""
 
     @property
     def record(self) -> WriteCap:

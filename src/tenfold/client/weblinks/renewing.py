@@ -1,7 +1,8 @@
 """When a session renews the lists of the folders that its member's links follow.
 
 Such a folder's header has the section `LINKED` until its last link expires. A session that has read that renews after
-each change that it makes to the names under it, and once a minute for the changes of others. The rest pay nothing.
+each change that it makes to the names under it, and once a minute for the changes of others. One that came in by an
+inner alias or a link cannot know what lies above, so it reads the list of links after a change. The rest pay nothing.
 """
 
 import asyncio

@@ -141,7 +141,7 @@ def _caller(request: web.Request) -> str:
     """A proxy on this machine says who it is. One subscriber has a whole /56 of IPv6."""
     caller = request.remote or ""
     if is_loopback(caller):
-        caller = request.headers.get("X-Forwarded-For", caller).rpartition(",")[2].strip()
+        caller = request.headers.getall("X-Forwarded-For", [caller])[-1].rpartition(",")[2].strip()
     with suppress(ValueError):
         address = ipaddress.IPv6Address(caller)
         return str(address.ipv4_mapped or address.packed[:7].hex())

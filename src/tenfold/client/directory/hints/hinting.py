@@ -37,6 +37,8 @@ class Hints:
         """The directories that are known to have logs."""
         self.linked: set[Cap] = set()
         """The directories that a link is known to follow. See `weblinks/renewing.py`."""
+        self._entrances: set[Cap] = set()
+        """The directories that were reached by an inner alias or a link, so that what lies above them is unknown."""
         self.on_linked_change: Callable[[], None] = lambda: None
         self._holders: dict[bytes, Cap] = {}
         self._holders_before: dict[bytes, Cap] = {}
@@ -58,8 +60,10 @@ class Hints:
         if until := header.section(Tag.LINKED):
             is_linked = int.from_bytes(until) * 10**6 > self._peers.host.wall_us()
             (self.linked.add if is_linked else self.linked.discard)(directory)
-        for entry in entries if self.is_automatic and isinstance(directory, WriteCap) else ():
-            for cap in entry.caps if entry and not entry.hidden else ():
+        for entry in (one for one in entries if one and not one.hidden) if isinstance(directory, WriteCap) else ():
+            if not (entry.counted or entry.token or entry.grant) and entry.cap and entry.cap.directory:
+                self._entrances.add(entry.cap)
+            for cap in entry.caps if self.is_automatic else ():
                 self._remember(cap, directory)
 
     def note_saved(self, cap: Cap, *leading_to: Cap) -> None:
@@ -68,14 +72,14 @@ class Hints:
         while (holder := self._holders.get(at.body) or self._holders_before.get(at.body)) and holder not in above:
             self._remember(at, holder)
             above.add(at := holder)
-        if self.linked and cap.directory and (above | {cap}) & self.linked:
+        if cap.directory and any(one in self.linked or one in self._entrances for one in (*above, cap)):
             self.on_linked_change()
         if directories := (above | {cap}) & self.logged:
             for saved in (cap, *leading_to):
                 self.announce(saved.index, directories)
 
     def announce(self, index: bytes, directories: Iterable[Cap]) -> None:
-        if self.linked and not self.is_automatic:
+        if (self.linked or self._entrances) and not self.is_automatic:
             self.on_linked_change()
         for directory in directories:
             if isinstance(directory, WriteCap):

@@ -104,10 +104,11 @@ function addFolder(list, files, start) {
 
 async function main() {
   if (!crypto.subtle) throw new Refusal("This page works only at an address that begins with https.");
-  const { name, isFolder, expires, files } = await openLink($("meta[name=gateway]").content, location.hash);
+  const { name, isFolder, expires, isPartial, files } = await openLink($("meta[name=gateway]").content, location.hash);
   $("h1").textContent = isFolder ? plain(name) : "A file for you";
   $("#terms").textContent = `This link works until ${expires.toLocaleString([], { dateStyle: "long", timeStyle: "short" })}.`;
-  say($("#status"), files.length ? "" : "There are no files in this folder.");
+  if (isPartial) say($("#status"), "The folder has newer files that this link cannot show. Tell its sender.", true);
+  else say($("#status"), files.length ? "" : "There are no files in this folder.");
   if (isFolder) addFolder($("#files"), files, 0);
   else addFile($("#files"), files[0], name, true);
 }
