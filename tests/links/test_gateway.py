@@ -5,13 +5,21 @@ import os
 import shutil
 import ssl
 import subprocess
+import sys
 import urllib.request
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
+from tenfold import connect
 from tenfold.format.caps import ReadCap
 from tenfold.format.weblink import Code
+from tenfold.frontends.gateway.allowances import Allowances
+from tenfold.frontends.gateway.ledger import Account, Ledger
+from tenfold.frontends.gateway.serve import _caller
+from tenfold.frontends.gateway.service import Gateway
 from tests.links.visitor import Asker, gateway_of, post
 from tests.live_grid import TENFOLD, is_alive, tenfold, wait_for
 from tests.operations.test_cooperative import Member, coop, publish
@@ -101,6 +109,42 @@ def test_one_who_guesses_at_tickets_keeps_nobody_else_out(member, top, running):
     with running("--daily=1GB") as gateway:
         assert 429 in (statuses := [guess() for _ in range(10)]) and statuses[0] == 410
         assert [Asker(gateway, address).ask("open")[0] for address in addresses] == [200] * 5
+
+
+def test_a_caller_cannot_choose_its_address_behind_a_proxy_that_adds_a_line():
+    headers = [("X-Forwarded-For", "192.0.2.1"), ("X-Forwarded-For", "192.0.2.2, 192.0.2.3")]
+    for remote in "127.0.0.1", "::ffff:127.0.0.1":
+        assert _caller(make_mocked_request("POST", "/", headers).clone(remote=remote)) == "192.0.2.3"
+
+
+BOTH_FAMILIES = """
+import asyncio
+from aiohttp import web
+from tenfold.frontends.gateway.serve import listening
+
+async def main():
+    async with listening(web.Application(), "[::]:8443"):
+        for host in "127.0.0.1", "::1":
+            await asyncio.open_connection(host, 8443)
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.skipif(os.geteuid(), reason="a network namespace needs root")
+def test_it_serves_both_families_on_the_address_for_all():
+    script = 'ip link set lo up && exec "$@"'
+    subprocess.run(["unshare", "--net", "sh", "-c", script, "sh", sys.executable, "-c", BOTH_FAMILIES], check=True)
+
+
+async def test_a_clock_that_jumps_ahead_forgets_no_allowance(home):
+    async with connect(home) as grid:
+        with contextlib.closing(Ledger(home)) as ledger:
+            now_s = grid.peers.host.wall_us() // 10**6
+            ledger.charge([(Account("ended", 9, now_s - 999, ""), 1), (Account("running", 9, now_s + 999, ""), 1)])
+            with mock.patch.object(Gateway, "_now_s", lambda _: now_s + 10**7):
+                await Gateway(grid, ledger, Allowances(1, 1)).tidy()
+            assert (ledger.spent("ended"), ledger.spent("running")) == (0, 1)
 
 
 def test_a_host_can_block_a_link_while_the_gateway_runs(member, top, running, home):

@@ -74,6 +74,11 @@ def post(url, body, headers=None):
             return error.code, error.read()
 
 
+def request_body(code, file=None, **fields):
+    fields |= {"ticket": code.ticket.body, "file": file or code.ticket.index}
+    return json.dumps(fields, default=lambda raw: base64.b64encode(raw).decode()).encode()
+
+
 class Asker:
     """Without a `file`, it asks for the link's record."""
 
@@ -81,9 +86,7 @@ class Asker:
         self.gateway, self.code = gateway, Code.parse(address)
 
     def ask(self, verb, file=None, headers=None, **fields):
-        fields |= {"ticket": self.code.ticket.body, "file": file or self.code.ticket.index}
-        body = json.dumps(fields, default=lambda raw: base64.b64encode(raw).decode())
-        return post(f"{self.gateway}1/{verb}", body.encode(), headers)
+        return post(f"{self.gateway}1/{verb}", request_body(self.code, file, **fields), headers)
 
     def header(self, file=None):
         status, body = self.ask("open", file)

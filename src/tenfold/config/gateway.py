@@ -29,7 +29,7 @@ def parse_url(text: str) -> str:
     scheme, host, port = match[1].lower(), match[2].lower(), f":{match[3]}" if match[3] else ""
     if scheme == "http" and not is_loopback(host):
         raise BadInputError(f"browsers check and decrypt files only over https, so {text!r} would not work")
-    return f"{scheme}://{host}{port}{match[4]}/"
+    return f"{scheme}://{host}{port}{match[4].removesuffix('/index.html')}/"
 
 
 def sites_in(roster: Roster) -> Sites | None:

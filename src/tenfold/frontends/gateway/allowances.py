@@ -8,6 +8,7 @@
 | Unknown tickets, and each caller's part of that | Lookups that find no link. They share 1% of the day | Each hour |
 """
 
+import sys
 from typing import NamedTuple
 
 from tenfold.format.crypto import tagged_hash
@@ -17,6 +18,7 @@ from tenfold.frontends.gateway.ledger import Account
 LOOKUP_BYTES = 32_000
 """For asking a file's holders for its version."""
 _DAY_S, _HOUR_S = 86_400, 3600
+_DOWNLOAD_S = 7 * _DAY_S
 _SPARE_BYTES = 100 * 10**6
 _CALLERS = 16
 """So many callers must all guess at tickets, to keep new links from opening."""
@@ -40,6 +42,10 @@ class Allowances(NamedTuple):
             Account(f"member {owner.hex()} {day}", self.member_bytes, (day + 2) * _DAY_S, _MEMBER_SPENT),
             self._day(day),
         ]
+
+    def download(self, ticket: bytes, name: bytes, now_s: int) -> Account:
+        """It only counts. See `downloads.py`."""
+        return Account(f"download {name_of(ticket + name)}", sys.maxsize, now_s + _DOWNLOAD_S, "")
 
     def first_lookup(self, ticket: bytes, caller: str | None, now_s: int) -> list[Account]:
         """Without a caller, the ticket has led to a link before."""

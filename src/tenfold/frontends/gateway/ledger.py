@@ -66,6 +66,11 @@ class Ledger:
             self.check(charges)
             self._db.executemany(_ADD, [(one.name, amount, min(one.until_s, _LATEST_S)) for one, amount in charges])
 
+    def has_ended(self, now_s: int) -> bool:
+        """Whether any account has."""
+        with self._errors():
+            return bool(self._db.execute("SELECT 1 FROM spent WHERE until_s < ?", [now_s]).fetchone())
+
     def forget_ended(self, now_s: int) -> None:
         with self._errors(), self._db:
             self._db.execute("DELETE FROM spent WHERE until_s < ?", [now_s])

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import logging
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
@@ -28,8 +29,8 @@ _HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 _MAX_REQUEST_BYTES = 1024
-_RUNS_AT_ONCE = 128
-"""Each has about a megabyte in memory until its caller has taken it."""
+_RUNS_AT_ONCE, _REPLIES_AT_ONCE = 128, 512
+"""Being fetched, and in memory. Each takes about a megabyte until its caller has it. A slow caller has one or two."""
 _ASKING_S, _TAKING_S, _IDLE_S, _TIDYING_S, _GRACE_S = 20, 180, 60, 30, 1
 
 
@@ -39,6 +40,7 @@ class _Ask(msgspec.Struct):
     version: bytes = b""
     first: int = 0
     count: int = 0
+    download: bytes = b""
 
 
 async def serve(
@@ -63,9 +65,9 @@ async def serve(
         on_ready()
         while not stop.is_set():
             try:
-                gateway.tidy()
                 if tls:
                     tls.reload()
+                await gateway.tidy()
             except TenfoldError as error:
                 log.warning("%s", error)
             with suppress(TimeoutError):
@@ -83,7 +85,12 @@ async def listening(
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, *split_address(address), ssl_context=tls).start()
+            host, port = split_address(address)
+            if host == "::":  # asyncio would refuse IPv4 there.
+                both = socket.create_server((host, port), family=socket.AF_INET6, dualstack_ipv6=True)
+                await web.SockSite(runner, both, ssl_context=tls).start()
+            else:
+                await web.TCPSite(runner, host, port, ssl_context=tls).start()
         except OSError as error:
             raise TenfoldError(cannot_listen(address, error)) from None
         yield
@@ -94,6 +101,7 @@ async def listening(
 class _Handler:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway, self._turns = gateway, asyncio.Semaphore(_RUNS_AT_ONCE)
+        self._replies = asyncio.Semaphore(_REPLIES_AT_ONCE)
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -122,9 +130,12 @@ class _Handler:
 
     async def _run(self, request: web.Request, ask: _Ask) -> web.StreamResponse:
         link = await self._gateway.link(ask.ticket, _caller(request), within_s=RECHECK_S)
-        async with link.turns, self._turns:
-            link = await self._gateway.link(ask.ticket, _caller(request), within_s=RECHECK_S)  # Its turn may come late.
-            body = await self._gateway.run(link, ask.file, ask.version, ask.first, ask.count)
+        async with link.replies, self._replies:
+            async with link.turns, self._turns:  # Its turn may come late.
+                link = await self._gateway.link(ask.ticket, _caller(request), within_s=RECHECK_S)
+                if not request.transport:  # The caller has given up, and is not charged.
+                    return web.Response(status=408)
+                body = await self._gateway.run(link, ask.file, ask.version, ask.first, ask.count, ask.download)
             response = web.StreamResponse(headers=_HEADERS)
             response.content_length = len(body)
             try:
@@ -140,7 +151,7 @@ class _Handler:
 def _caller(request: web.Request) -> str:
     """A proxy on this machine says who it is. One subscriber has a whole /56 of IPv6."""
     caller = request.remote or ""
-    if is_loopback(caller):
+    if is_loopback(caller.removeprefix("::ffff:")):
         caller = request.headers.getall("X-Forwarded-For", [caller])[-1].rpartition(",")[2].strip()
     with suppress(ValueError):
         address = ipaddress.IPv6Address(caller)

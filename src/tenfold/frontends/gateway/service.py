@@ -23,13 +23,14 @@ from tenfold.format.deed import owner_of
 from tenfold.format.statements import Header
 from tenfold.format.weblink import MAX_RECORD_BYTES, Record
 from tenfold.frontends.gateway.allowances import LOOKUP_BYTES, Allowances, Charges, traffic_name
+from tenfold.frontends.gateway.downloads import Download, Downloads
 from tenfold.frontends.gateway.ledger import Ledger
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 RECHECK_S = 2.0
 """How long a download can go on after its link is revoked."""
 _IDLE_S = 120.0
-_LINKS_KEPT, _VERSIONS_KEPT, _RUNS_OF_A_LINK = 512, 32, 16
+_LINKS_KEPT, _VERSIONS_KEPT, _RUNS_OF_A_LINK, _REPLIES_OF_A_LINK = 512, 32, 16, 128
 _REPLY_BYTES = 1000
 _REVOKED = "The sender has taken this link back, or it has expired."
 
@@ -54,6 +55,9 @@ class Link:
     """When its record was last asked for, by the loop's clock."""
     checking: asyncio.Lock = field(default_factory=asyncio.Lock)
     turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_RUNS_OF_A_LINK))
+    """For fetching from the servers."""
+    replies: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_REPLIES_OF_A_LINK))
+    """For runs that are in memory, until their callers have taken them."""
     versions: OrderedDict[tuple[bytes, bytes], _Pinned] = field(default_factory=OrderedDict)
     """By the listed index and the version's id. All who download one version share it."""
     is_revoked: bool = False
@@ -69,6 +73,7 @@ class Gateway:
         self._links: OrderedDict[ReadCap, Link] = OrderedDict()
         self._loading: dict[ReadCap, asyncio.Future[Link]] = {}
         self._now = asyncio.get_running_loop().time
+        self._downloads = Downloads(ledger, self._now)
 
     async def link(self, ticket: bytes, caller: str, *, within_s: float = 0) -> Link:
         """Raises unless the link was in force when the call began, or at most so long before."""
@@ -94,11 +99,12 @@ class Gateway:
     async def open(self, link: Link, index: bytes) -> list[Step]:
         """The headers that lead to the newest version. It is refused now if the allowances would not see it through."""
         version = await self._find(link, index)
-        size = min(version.snapshot.size, version.snapshot.header.chunks * CHUNK_BYTES)
-        self._ledger.check(self._charges(link, _wire_bytes(chunk_count(size)), size * (index != link.ticket.index)))
+        download = self._download(link, index, version.snapshot.header, b"")
+        self._downloads.check(download.charges(download.size, download.size))
         return version.steps
 
-    async def run(self, link: Link, index: bytes, version_id: bytes, first: int, count: int) -> bytes:
+    async def run(self, link: Link, index: bytes, version_id: bytes, first: int, count: int, name: bytes) -> bytes:
+        """`name` is the same for all runs of one download, or empty."""
         self._check_listed(link, index)
         if (key := (index, version_id)) not in link.versions:  # The download has paused, or the gateway has restarted.
             await self._find(link, index)
@@ -109,18 +115,22 @@ class Gateway:
         if not (0 < count <= MAX_RUN_CHUNKS and 0 <= first <= header.chunks - count):
             raise BadInputError("those chunks are outside the file")
         content_bytes = min(count * CHUNK_BYTES, header.size - first * CHUNK_BYTES * header.plain)
-        self._ledger.charge(self._charges(link, _wire_bytes(count), content_bytes * (index != link.ticket.index)))
+        refund = self._downloads.charge(self._download(link, index, header, name), count * CHUNK_BYTES, content_bytes)
         try:
             return await pinned.version.run(first, count)
         except TenfoldError:
             link.unpin(lambda one: one is not pinned)  # The next request looks for its holders again.
-            self._ledger.charge(self._charges(link, 0, -content_bytes * (index != link.ticket.index)))
+            self._ledger.charge(refund)
             raise
 
-    def tidy(self) -> None:
+    async def tidy(self) -> None:
+        """It also asks the servers for the date before it forgets what was spent, since this machine's may jump."""
+        self._downloads.tidy()
         for link in self._links.values():
             link.unpin(lambda pinned: self._now() - pinned.used < _IDLE_S)
-        self._ledger.forget_ended(self._now_s())
+        if self._ledger.has_ended(now_s := self._now_s()):
+            servers_us = await self._grid.servers_clock.now_us(self._grid.peers.key)
+            self._ledger.forget_ended(min(now_s, servers_us // 10**6))
 
     def close(self) -> None:
         for link in self._links.values():
@@ -200,6 +210,14 @@ class Gateway:
             if len(link.versions) > _VERSIONS_KEPT:
                 link.versions.popitem(last=False)[1].pin.close()
         return version
+
+    def _download(self, link: Link, index: bytes, header: Header, name: bytes) -> Download:
+        def charges(chunk_bytes: int, content_bytes: int) -> Charges:
+            wire_bytes = _wire_bytes(chunk_count(chunk_bytes)) if chunk_bytes else 0
+            return self._charges(link, wire_bytes, content_bytes * (index != link.ticket.index))
+
+        moved = self._allowances.download(link.ticket.body, header.id + name, self._now_s()) if name else None
+        return Download(moved, min(header.size, header.chunks * CHUNK_BYTES), header.chunks * CHUNK_BYTES, charges)
 
     def _charges(self, link: Link, wire_bytes: int, content_bytes: int = 0) -> Charges:
         ticket, owner = link.ticket.body, owner_of(link.header.deed).key

@@ -1,5 +1,5 @@
 // A link and its files, through a gateway that is trusted only to name the newest version.
-import { ask, fromBase64, jsonIn, toBase64 } from "./asking.js";
+import { askForRun, askOnce, fromBase64, jsonIn, toBase64 } from "./asking.js";
 import { CHUNK, Refusal, check, equal, extents, header, isPointer, successor, taggedHash, view } from "./format.js";
 
 const RUN = 256, MAX_STEPS = 9, MAX_RECORD = 8 << 20, TERMS = 25, NONCE = 12;
@@ -21,10 +21,10 @@ function newWorker() {
   return worker;
 }
 
-function inWorker(number, message) {
+function inWorker(message) {
   return new Promise((resolve, reject) => {
     jobs.set(++lastJob, { resolve, reject });
-    (workers[number % WORKERS] ??= newWorker()).postMessage({ job: lastJob, ...message });
+    (workers[lastJob % WORKERS] ??= newWorker()).postMessage({ job: lastJob, ...message }, [message.reply.buffer]);
   });
 }
 
@@ -42,7 +42,7 @@ export function parseCode(fragment) {
 /** The newest version's size, and a generator of its bytes. No part is given out before it is checked. */
 async function openFile(gateway, ticket, index, key, floors = []) {
   const request = { ticket: toBase64(ticket), file: toBase64(index) }, least = new Map(floors);
-  const reply = await ask(gateway, "open", request);
+  const reply = await askOnce(gateway, "open", request);
   let steps = [], head;
   try {
     steps = jsonIn(reply).map((step) => [step.header, step.number].map(fromBase64));
@@ -55,9 +55,12 @@ async function openFile(gateway, ticket, index, key, floors = []) {
   }
   check(!isPointer(head), "a pointer that it did not follow");
 
-  let runs = 0;
-  const run = (first, count) => inWorker(runs++, { gateway, request, head, key, first, count });
-  async function* parts() {
+  async function* parts(watch = {}) {
+    const download = toBase64(crypto.getRandomValues(new Uint8Array(16))), version = toBase64(head.id);
+    const run = async (first, count) => {
+      const reply = await askForRun(gateway, { ...request, version, download, first, count }, watch);
+      return inWorker({ head, key, first, count, reply });
+    };
     const coming = [];
     for await (const [chunk, length] of extents(head, key, (page) => run(page, 1))) {
       for (let done = 0; done < length; done += RUN * CHUNK) {
@@ -75,6 +78,7 @@ async function openFile(gateway, ticket, index, key, floors = []) {
 /** The record is read like any other file, so only the link's member can have written the list. */
 export async function openLink(gateway, fragment) {
   const { ticket, key } = parseCode(fragment);
+  while (workers.length < WORKERS) workers.push(newWorker()); // They could not be loaded during an outage.
   const file = await openFile(gateway, ticket, ticket.slice(0, 32), ticket.slice(32));
   check(file.size > TERMS && file.size <= MAX_RECORD, "not a link");
   const record = new Uint8Array(file.size), fields = view(record);

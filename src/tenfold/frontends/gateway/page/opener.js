@@ -1,10 +1,8 @@
-// A worker that fetches, checks and decrypts runs of chunks. The page has one for each of a few cores.
-import { ask, toBase64 } from "./asking.js";
+// A worker that checks and decrypts runs of chunks. The page has one for each of a few cores.
 import { Refusal, openRun } from "./format.js";
 
-addEventListener("message", async ({ data: { job, gateway, request, head, key, first, count } }) => {
+addEventListener("message", ({ data: { job, head, key, first, count, reply } }) => {
   try {
-    const reply = await ask(gateway, "run", { ...request, version: toBase64(head.id), first, count }, true);
     const bytes = openRun(head, key, first, count, reply);
     postMessage({ job, bytes }, [bytes.buffer]);
   } catch (error) {

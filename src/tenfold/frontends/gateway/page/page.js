@@ -22,13 +22,20 @@ function say(output, text, isBad = false) {
 
 const complain = (output, error) => say(output, error instanceof Refusal ? error.message : `This page has failed: ${error}`, true);
 
-async function* counted({ size, parts }, output, doing) {
+/** Gives `use` the version's parts, and shows how far it is. Whatever is still being asked for then stops. */
+async function counting({ size, parts }, output, doing, use) {
+  const stopping = new AbortController(), { signal } = stopping;
   let done = 0;
-  say(output, doing);
-  for await (const part of parts()) {
-    say(output, `${doing} ${sizeText((done += part.length))} of ${sizeText(size)}`);
-    yield part;
+  const tell = (words) => signal.aborted || say(output, `${words} ${sizeText(done)} of ${sizeText(size)}`);
+  async function* counted() {
+    say(output, doing);
+    for await (const part of parts({ signal, onWait: () => tell("Waiting for the connection. Keep this page open.") })) {
+      done += part.length;
+      tell(doing);
+      yield part;
+    }
   }
+  return use(counted()).finally(() => stopping.abort());
 }
 
 function addFile(list, file, name, isAlone) {
@@ -64,7 +71,7 @@ function addFile(list, file, name, isAlone) {
       if (version.size > Math.min(viewer.most, isUnasked ? SHOWN_UNASKED : Infinity)) {
         return say(output, isUnasked ? "" : "It is too large to show here. Download it instead.");
       }
-      kept = await collected(counted(version, output, "Loading…"));
+      kept = await counting(version, output, "Loading…", collected);
       shown.replaceChildren(await viewer.show(kept));
     }
     say(output, "");
@@ -76,7 +83,7 @@ function addFile(list, file, name, isAlone) {
     else {
       const version = await open();
       downloads++;
-      await save(name, version.size, counted(version, output, "Downloading. Keep this page open.")).finally(() => downloads--);
+      await counting(version, output, "Downloading. Keep this page open.", (parts) => save(name, version.size, parts)).finally(() => downloads--);
     }
     say(output, "Done. It is in your downloads.");
   }

@@ -7,7 +7,11 @@ const typed = (blob, type) => new Blob([blob], { type });
 async function text(blob) {
   const bytes = new Uint8Array(await blob.arrayBuffer()), mark = (bytes[0] << 8) | bytes[1];
   const encoding = { 0xfffe: "utf-16le", 0xfeff: "utf-16be" }[mark] ?? "utf-8";
-  return element("pre", { textContent: new TextDecoder(encoding).decode(bytes) });
+  try {
+    return element("pre", { textContent: new TextDecoder(encoding, { fatal: true }).decode(bytes) });
+  } catch {
+    return element("p", { textContent: "This text is not in Unicode, so it cannot be shown here. Download it instead." });
+  }
 }
 
 // Opened in a tab of its own, an SVG runs its scripts. A data address has no origin for them to run in.
