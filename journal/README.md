@@ -220,6 +220,7 @@ The sections below list every entry.
 - [Whoever ends a file copies it for its removed hard links](removed-hard-links-get-copies.md)
 - [A file does not end under a removed hard link](removed-hard-links-refuse.md)
 - [A deleted tree goes to the trash in one step](whole-trees-to-the-trash.md)
+- [Room: no save deletes the trash](room.md)
 - [A save that would land in a trash is refused](saves-in-the-trash.md)
 - [Everything in a trash refuses saves, and the row says when that is still to be done](notices-follow-the-name.md)
 - [Emptying deletes an entry only as it was removed](emptying-is-expiring.md)

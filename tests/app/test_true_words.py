@@ -215,12 +215,14 @@ def test_an_upload_replaces_no_database_whose_log_would_stay(shared_grid, comput
     assert ann.cli("get", "home:db").stdout.endswith(b"old")
 
 
-def test_deleting_a_file_that_is_not_kept_here_makes_room_at_once(shared_grid, computer):
+def test_deleting_a_file_that_is_not_kept_here_makes_room_once_the_trash_is_emptied(shared_grid, computer):
     put(ann := computer("ann", invite(shared_grid, quota="4 MB")), {"archive/old": os.urandom(3_000_000)})
     ann.cli("sync", "home:", ann.top, "--once", "--skip", "archive")
     (ann.top / "new").write_bytes(os.urandom(2_000_000))
     choose(ann, ann.top), ann.click("Sync it"), ann.sees("There is no room")
-    ann.click("Files", "archive", "Delete: old", "Move to the trash", "Status"), ann.sees("All is saved", "h1")
+    ann.click("Files", "archive", "Delete: old", "Move to the trash", "Status"), ann.sees("empty the trash")
+    ann.click("Look through the trash", "Empty the trash", "Delete it for good", "Status")
+    ann.sees("All is saved", "h1")
 
 
 def test_what_is_moved_out_of_a_share_gets_new_keys(ann):

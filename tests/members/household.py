@@ -12,7 +12,10 @@ from tests.members.memory import MemoryGrid, World
 
 
 class Household:
-    """A member's directory, `top`. In a command, `name:` is an alias."""
+    """A member's directory, `top`. In a command, `name:` is an alias.
+
+    `scrap NAME SIZE` leaves a temporary file in the trash, and `early . SIZE` frees so much of the week-old trash.
+    """
 
     @classmethod
     async def make(cls, *commands, seed=0):
@@ -37,6 +40,10 @@ class Household:
             await (path.parent / "tmp").create(other.encode())
             await (path.parent / "tmp").rename(path)
 
+        async def scrap():
+            await path.create(bytes(int(other)))
+            await path.remove()
+
         async def alias():
             await grid.aliases.add(name, await target.cap())
 
@@ -44,6 +51,8 @@ class Household:
             "put": lambda: path.put(other.encode()),
             "fill": lambda: path.put(bytes(int(other))),
             "save": save,
+            "scrap": scrap,
+            "early": lambda: grid.trash.free_week_old(int(other)),
             "mkdir": lambda: path.mkdir(parents=True, exist_ok=True),
             "ln": lambda: target.link(path),
             "mv": lambda: path.rename(target, replace=False),

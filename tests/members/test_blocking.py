@@ -15,7 +15,7 @@ from tests.operations.test_cooperative import Member
 @pytest.mark.parametrize(
     ("name", "internal"),
     [
-        ("Grid", {"balance_bytes", "free_bytes", "holdable_bytes"}),
+        ("Grid", {"free_bytes", "lead_on"}),
         (
             "File",
             {

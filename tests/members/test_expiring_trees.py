@@ -7,6 +7,7 @@ import pytest
 
 from model import expiring as model
 from tenfold.client.directory.trash.emptying import SavedInTrashError
+from tenfold.client.directory.trash.giving_way import SURELY_KEPT_S
 from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
 from tenfold.client.directory.trees.walking import listing
 from tenfold.errors import TenfoldError
@@ -109,14 +110,14 @@ async def test_one_that_is_made_and_removed_meanwhile_has_its_own_30_days():
 
 
 @pytest.mark.usefixtures("no_notices")
-async def test_a_tree_that_had_no_room_in_the_trash_keeps_a_save_as_it_gives_way():
+async def test_a_tree_that_had_no_room_in_the_trash_keeps_a_save_as_it_is_emptied():
     for steps in itertools.count():
         home = await Household.make(*TREE, f"fill t/big {OVERDRAFT_BYTES + 99_000}", seed=steps)
         file = await home.cap("t/d/f")
         home.world.quotas["ann"] = home.world.used_bytes("ann") - OVERDRAFT_BYTES
         await home.do("rm-r t")
         assert (await listing(home.session(), home.top)).hidden
-        async with home.asleep("fill new 4000", steps):
+        async with home.asleep("empty .", steps):
             if not await save(home, file):
                 break
         assert (await in_the_end(home))["t/d/f"] == "new work"
@@ -206,16 +207,16 @@ async def test_the_same_on_simulated_servers(world, pause_at):
     assert back == await second.run(look(second.grid)) == {"f": b"new"} | ({"other": b"text"} if pause_at == 3 else {})
 
 
-async def test_an_abandoned_upload_gives_way_with_its_removed_tree():
+async def test_an_abandoned_upload_expires_early_with_its_removed_tree():
     for steps in itertools.count():
         home = await Household.make("mkdir t", seed=steps)
         await home.run("fill t/video 3000000", steps=steps)
         if home.world.used_bytes("ann") > 3_000_000:
             break
     await home.do("rm-r t")
-    home.world.now_s += 3600
+    home.world.now_s += SURELY_KEPT_S + 60
     home.world.quotas["ann"] = 3_500_000
-    await home.do("fill new 2000000")
+    await home.do("early . 1500000", "fill new 2000000")
     assert not await home.trash()
 
 

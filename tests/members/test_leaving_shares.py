@@ -128,12 +128,14 @@ async def test_a_move_out_without_room_for_the_copy_changes_nothing():
 
 
 @pytest.mark.parametrize(("old_bytes", "fits"), [(500_000, False), (1_500_000, True)])
-async def test_the_trash_gives_way_to_a_tree_that_leaves_a_share_only_if_all_of_it_then_fits(old_bytes, fits):
+async def test_a_tree_that_leaves_a_share_gets_the_room_of_the_trash_only_by_its_emptying(old_bytes, fits):
     files = [f"fill team/d/{number} 400000" for number in range(3)]
     home = await Household.make(*TREE, *files, f"fill old {old_bytes}", "rm old")
     home.world.quotas["ann"] = home.world.used_bytes("ann") + 100_000
+    assert "over quota" in str(await home.run("mv team/d d")) and await home.trash() == ["old"]
+    await home.do("empty .")
     error = await home.run("mv team/d d")
-    assert await home.trash() == ["team/d" if fits else "old"]
+    assert await home.trash() == ["team/d"] * fits
     assert error is None if fits else "over quota" in str(error)
 
 
@@ -144,11 +146,11 @@ async def test_the_trash_gives_way_to_a_tree_that_leaves_a_share_only_if_all_of_
 )
 async def test_a_move_out_that_is_refused_costs_no_trash_however_little_room_is_left(files):
     outcomes = set()
-    for free_bytes in range(0, 84_000, 6_000):
+    for free_bytes in range(0, 156_000, 6_000):
         home = await Household.make("mkdir team", "alias team team", *files, "fill old 60000", "rm old")
         home.world.quotas["ann"] = home.world.used_bytes("ann") + free_bytes
         outcomes.add(is_refused := bool(await home.run("mv team/d d")))
-        assert await home.trash() == ["old" if is_refused else "team/d"]
+        assert await home.trash() == (["old"] if is_refused else ["old", "team/d"])
     assert outcomes == {False, True}
 
 

@@ -336,8 +336,6 @@ class TestAFullQuota:
         first = [*LARGE[:2], "fill d/f 600000", "ln d/f e/g", "rm e/g", *ending[:-1]]
         async for home, *_ in at_each_step(first, ending[-1], meanwhile):
             home.world.quotas.clear()
-            if "unshare" in ending[-1] and not await home.trash():
-                continue  # The entry has given way to the file's own upload, as any may to a save.
             await home.do("restore e/g")
             assert len((await home.files())["e/g"]) == 600_000
 
@@ -358,9 +356,10 @@ class TestAFullQuota:
         assert len((await home.files())["e/g"]) == 3_000_000 and "unshare" in caplog.text
 
     @pytest.mark.parametrize("then", ["final d/f", "rm d/f"])
-    async def test_it_gives_way_to_a_save(self, then):
+    async def test_its_room_goes_to_a_save_only_once_the_trash_is_emptied(self, then):
         home = await self.full(*LARGE, "rm e/g", then)
-        await home.do("fill other 2500000")
+        assert await home.run("fill other 2500000") and "e/g" in await home.trash()
+        await home.do("empty .", "fill other 2500000")
         assert await home.trash() == []
 
     async def test_deleting_the_file_by_its_cap_frees_it_all_the_same(self):

@@ -119,8 +119,8 @@ async def test_a_removed_file_is_still_listed():
         assert await home.trash() == ["f"]
 
 
-async def test_the_rest_of_the_trash_still_gives_way():
-    home = await Household.make("mkdir d", "fill video 3000000", "rm video")
+async def test_the_scraps_of_other_directories_still_give_way():
+    home = await Household.make("mkdir d", "scrap video 3000000")
     home.world.quotas["ann"] = home.world.used_bytes("ann")
     with missing(home.world, await home.cap("d")):
         await home.do("fill new 2000000")

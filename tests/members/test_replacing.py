@@ -92,7 +92,7 @@ async def test_without_room_for_the_copy_nothing_is_replaced_until_the_target_is
     home = await Household.make("fill old 2000000", "put new other", "fill thesis 1500000", "rm thesis")
     before, home.world.quotas["ann"] = await home.files(), home.world.used_bytes("ann")
     error = await home.run("force new old")
-    assert isinstance(error, RefusedError) and "tenfold rm" in str(error) and "trash empty" in str(error)
+    assert isinstance(error, RefusedError) and "tenfold rm" in str(error) and "over quota" in str(error)
     assert await home.files() == before
     await home.do("rm old", "mv new old")
     assert await home.trash() == ["thesis", "old"]
@@ -133,24 +133,24 @@ async def test_any_small_file_is_replaced_when_the_quota_is_full_of_trash(kept_b
 
 
 @pytest.mark.parametrize(("kept_by", "size"), [("a colleague", 900_000), ("a hard link", 900_000), ("", 2_000_000)])
-async def test_so_is_a_large_one(kept_by, size):
+async def test_a_large_file_is_replaced_only_once_the_trash_has_been_emptied(kept_by, size):
     home = await full_of_trash(kept_by, size)
-    assert await home.run("force new old") is None
-    await home.do("mv old new", "restore old")
+    assert isinstance(await home.run("force new old"), RefusedError) and await home.trash() == ["thesis"]
+    await home.do("empty .", "force new old", "mv old new", "restore old")
     assert len((await home.files())["old"]) == size
 
 
-async def test_only_the_oldest_trash_gives_way_for_it():
+async def test_only_the_oldest_scraps_give_way_to_the_copy():
     home = await Household.make("fill old 2000000", "put new other")
     for name in "abc":
-        await home.do(f"fill {name} 1500000", f"rm {name}")
+        await home.do(f"scrap {name} 1500000")
     home.world.quotas["ann"] = home.world.used_bytes("ann")
     await home.do("force new old")
     assert await home.trash() == ["c", "old"]
 
 
 async def test_no_copy_gives_way_to_another_of_the_same_command():
-    home = await Household.make("put new1 other", "put new2 other", "fill thesis 2500000", "rm thesis")
+    home = await Household.make("put new1 other", "put new2 other", "scrap tmp 2500000")
     await home.do("fill old1 2000000", "fill old2 2000000", member="bob")
     home.world.quotas["ann"], grid = home.world.used_bytes("ann"), home.session()
     await home.perform(grid, "force new1 old1")

@@ -9,6 +9,7 @@ import fsspec
 import pytest
 
 import tenfold
+from tenfold.client.directory.removal import births
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.format.caps import parse_cap
 from tenfold.net.host import Host
@@ -54,7 +55,7 @@ def test_remove_list_restore_and_empty(shared_grid, tmp_path):
     assert usage(member)["trash_bytes"] == 0
 
 
-def test_the_trash_gives_way_oldest_first_and_only_if_that_helps(shared_grid):
+def test_a_save_that_needs_the_room_of_the_trash_is_refused_until_that_is_emptied(shared_grid):
     owner, colleague = Member(shared_grid, "cramped", quota="2 MB"), Member(shared_grid, "tidier")
     owner("alias", "create", "team")
     colleague("alias", "add", "team", owner("cap", "write", "team:").text)
@@ -66,22 +67,29 @@ def test_the_trash_gives_way_oldest_first_and_only_if_that_helps(shared_grid):
         member("rm", f"team:{name}")
     assert 1_500_000 < usage(owner)["trash_bytes"] < 1_550_000
 
-    owner("put", "-", "team:huge", stdin=os.urandom(2_100_000), code=4)
+    said = owner("put", "-", "team:new", stdin=(data := os.urandom(700_000)), code=4).stderr
+    assert b"'tenfold trash empty'" in said
     assert in_trash(owner, "team:") == ["theirs", "sub/second", "first", "third"]
-    owner("put", "-", "team:new", stdin=(data := os.urandom(700_000)))
+    owner("trash", "empty", "team:sub")
+    owner("put", "-", "team:new", stdin=data)
+    said = colleague(
+        "append", "team:new", "-", stdin=data[:500_000], code=4
+    ).stderr  # That is charged to the owner too.
+    assert b"owner is over quota" in said and b"'tenfold trash empty'" in said
     assert in_trash(owner, "team:") == ["theirs", "first", "third"]
-    colleague("append", "team:new", "-", stdin=data[:500_000])  # That is charged to the owner too.
-    assert in_trash(owner, "team:") == ["theirs", "third"]
+    colleague("trash", "empty", "team:")
+    colleague("append", "team:new", "-", stdin=data[:500_000])
     assert owner("get", "team:new").stdout == data + data[:500_000]
 
 
-async def test_edits_that_wait_for_room_keep_their_order(shared_grid):
+async def test_edits_that_wait_for_room_keep_their_order(shared_grid, monkeypatch):
+    monkeypatch.setattr(births, "MOMENT_US", 3600 * 10**6)  # However busy the machine is, the files are temporary.
     member = Member(shared_grid, "appending", quota="2 MB")
     async with tenfold.connect(member.home) as grid:
         root = grid.path((await grid.create(directory=True)).cap)
         log = await (root / "log").create()
         for name in "abc":
-            await (root / name).create(os.urandom(500_000), mtime_ns=1)
+            await (root / name).create(os.urandom(500_000))
             await (root / name).remove()
         parts, appends = [os.urandom(30_000) for _ in range(50)], []
         for part in parts:
@@ -164,7 +172,7 @@ def test_a_trash_is_taken_over_from_a_colleague_who_has_no_room_for_it(shared_gr
     owner("trash", "restore", f"{top}/{names[-1]}")
 
 
-def test_the_trash_gives_way_for_taking_over_a_revoked_members_file(shared_grid):
+def test_taking_over_a_revoked_members_file_waits_for_the_trash_to_be_emptied(shared_grid):
     member, former = Member(shared_grid, "treasurer", quota="3 MB"), Member(shared_grid, "former")
     top = member("mkdir").text
     former("put", "-", f"{top}/ledger", stdin=bytes(1_000_000))
@@ -174,6 +182,9 @@ def test_the_trash_gives_way_for_taking_over_a_revoked_members_file(shared_grid)
     publish(shared_grid)
     wait_for(lambda: former("ls", top, code=None).returncode)
     usage(member)  # That fetches the roster.
+    assert b"'tenfold trash empty'" in member("append", f"{top}/ledger", "-", stdin=b"paid", code=4).stderr
+    assert in_trash(member, top) == ["junk"]
+    member("trash", "empty", top)
     member("append", f"{top}/ledger", "-", stdin=b"paid")
     assert member("get", f"{top}/ledger").stdout == bytes(1_000_000) + b"paid"
 

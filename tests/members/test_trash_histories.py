@@ -38,8 +38,8 @@ class WholeWalk(Walk):
 class History:
     def __init__(self, home):
         self.home, self.rng, self.numbers = home, home.world.random, itertools.count()
-        self.saved, self.owners = set(), {}
-        """The contents that must be kept, and for each the member who is charged for it."""
+        self.saved = set()
+        """The contents that must be kept."""
 
     async def look(self):
         """The paths in use and the removed ones, each with its content, or None for a directory."""
@@ -47,7 +47,6 @@ class History:
         for item in await WholeWalk(grid).of(self.home.top):
             path = "/".join([*item.place.names, item.name])
             content = await self.home.shown(item.entry.cap) if item.entry.kind is Kind.FILE else None
-            self.owners[content] = self.home.world.owners.get(item.entry.cap.index)
             if item.removed_us:
                 removed.append((path, content))
             else:
@@ -70,21 +69,17 @@ class History:
             await asyncio.sleep(0)
         steps = self.rng.choice([math.inf, math.inf, self.rng.randrange(40)])
         if not await self.home.run(command, steps=steps, **options) and command.startswith("put"):
-            self.saved.add(content := command.split()[2])
-            self.owners[content] = member
+            self.saved.add(command.split()[2])
 
     async def fill_quota(self, member):
-        world, (live, _) = self.home.world, await self.look()
+        world = self.home.world
         world.quotas[member] = world.used_bytes(member) + self.rng.choice([0, -30_000, -2_000_000])
         await self.home.run(f"put n{next(self.numbers)} filler", member=member, secret=member.encode())
-        await self.check(live, [member])
+        await self.check()
 
-    async def check(self, kept, cramped):
-        """Files may have given way if they are charged to a `cramped` member, and are not under a path in `kept`."""
+    async def check(self):
         live, removed = await self.look()
-        for content in self.saved - {*live.values(), *(content for _, content in removed)}:
-            assert self.owners[content] in cramped and content not in kept.values()
-            self.saved.remove(content)
+        assert self.saved <= {*live.values(), *(content for _, content in removed)}
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -99,10 +94,9 @@ async def test_random_histories(seed):
                 live, removed = await history.look()
                 commands = [history.pick(live, removed) for _ in range(rng.randint(1, 3))]
                 await asyncio.gather(*map(history.run, commands))
-                await history.check({} if any(one.startswith("rm") for one in commands) else live, home.world.quotas)
+                await history.check()
                 home.world.now_s += rng.choice([0, 60])
-            live, _ = await history.look()
-        await history.check({} if command.startswith("rm") else live, home.world.quotas)
+        await history.check()
         await history.fill_quota(rng.choice(MEMBERS))
         if rng.random() < 0.7:
             home.world.quotas.clear()

@@ -12,6 +12,7 @@ import duckdb
 import pytest
 
 from tenfold.client.directory.trash import expiring, restoring
+from tests.live_grid import wait_for
 from tests.mount.mounting import sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 from tests.operations.test_cooperative import Member
@@ -223,13 +224,18 @@ def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_na
     assert (tmp_path / "tree/sub/b").read_bytes() == b"tree/sub/b"
 
 
-def test_a_file_can_be_written_in_the_room_of_one_that_was_just_removed(shared_grid, start_mount):
+def test_a_file_gets_the_room_of_a_removed_one_once_the_trash_is_emptied_as_the_log_says(shared_grid, start_mount):
     member = Member(shared_grid, "swapping", quota="2 MB")
     member("alias", "create", "home")
     member("put", "-", "home:old", stdin=os.urandom(1_500_000))
     mount = start_mount(member.home, "home:")
     (mount / "old").unlink()
-    (mount / "new").write_bytes(data := os.urandom(1_500_000))
+    with pytest.raises(OSError, match="quota"):
+        (mount / "new").write_bytes(data := os.urandom(1_500_000))
+    wait_for(lambda: "'tenfold trash empty'" in mount.log)
+    assert " old" in member("trash", "list", "home:").text
+    member("trash", "empty", "home:")
+    (mount / "new").write_bytes(data)
     assert member("get", "home:new").stdout == data
 
 

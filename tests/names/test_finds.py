@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.trash.giving_way import SURELY_KEPT_S
 from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
 from tenfold.client.directory.trees.belongings import visit_parts
 from tenfold.client.directory.trees.walking import listing
@@ -104,23 +105,35 @@ async def save_through(home, cap):
 
 @pytest.mark.usefixtures("no_notices")
 @pytest.mark.parametrize("removal", [["rm d/f"], ["ln d/f l", "final l", "rm d/f"], ["rm-r d"]], ids=" ".join)
-@pytest.mark.parametrize("command", ["list .", "fill big 4000"])
-async def test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept(removal, command):
+@pytest.mark.parametrize("command", ["list .", "early . 4000"])
+async def test_a_save_that_is_confirmed_while_its_file_expires_is_kept(removal, command):
     for steps in itertools.count():
         home = await Household.make("mkdir d", "put d/f old", seed=steps)
         cap = await home.cap("d/f")
         await home.do(*removal)
-        if command.startswith("fill"):
-            home.world.quotas["ann"] = home.world.used_bytes("ann")
-        else:
-            home.world.now_s += KEPT_S + 60
+        home.world.now_s += (SURELY_KEPT_S if command.startswith("early") else KEPT_S) + 60
         async with home.asleep(command, steps):
             if not await save_through(home, cap):
+                break
+        await a_month_later(home)
+        await home.trash()
+        assert (await home.files()).get("d/f") == "new work"
+    assert steps > 5
+
+
+@pytest.mark.usefixtures("no_notices")
+async def test_a_save_that_is_confirmed_while_its_scrap_gives_way_is_kept():
+    for steps in itertools.count():
+        home = await Household.make("scrap f 3", seed=steps)
+        (scrap,) = await home.session().path(trash_cap(home.top)).entries()
+        home.world.quotas["ann"] = home.world.used_bytes("ann")
+        async with home.asleep("fill big 4000", steps):
+            if not await save_through(home, scrap.cap):
                 break
         home.world.quotas.clear()
         await a_month_later(home)
         await home.trash()
-        assert (await home.files()).get("d/f") == "new work"
+        assert "new work" in (await home.files()).values()
     assert steps > 5
 
 

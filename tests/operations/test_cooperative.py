@@ -80,7 +80,7 @@ async def test_a_lost_device_is_shut_out_and_its_member_keeps_files_aliases_and_
     coop(grid, "quota", "ida", "1 MB")
     publish(grid)
     assert b"quota" in ida("put", "-", "home:second", stdin=big, code=4).stderr
-    ida("rm", "home:big")
+    ida("rm", "home:big"), ida("trash", "empty", "home:")
     wait_for(lambda: ida("put", "-", "home:second", stdin=big, code=None).returncode == 0)
     assert b"another member's" in grid.cli("rekey", codes[-1], code=2).stderr
 
@@ -124,7 +124,7 @@ def test_over_quota_a_member_can_still_edit_shrink_and_delete(make_grid):
     cy("write", f"{folder}/big", "-", "--offset", 0, stdin=(fresh := os.urandom(800 * KIB)))
     cy("truncate", f"{folder}/big", 700 * KIB + 1)
     assert cy("get", f"{folder}/big").stdout == fresh[: 700 * KIB + 1]
-    cy("rm", f"{folder}/big")
+    cy("rm", f"{folder}/big"), cy("trash", "empty", folder)
     wait_for(lambda: cy("put", "-", stdin=os.urandom(800 * KIB), code=None).returncode == 0)
 
     cy("put", "-", stdin=os.urandom(2000 * KIB), code=4)

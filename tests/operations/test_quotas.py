@@ -367,7 +367,7 @@ async def test_a_small_edit_does_not_slip_past_one_that_needs_room_from_the_tras
     async def work(grid):
         root = grid.path((await grid.create(directory=True)).cap)
         log = await (root / "log").create(b"")
-        await (root / "old").create(world.random.randbytes(5 * FILE_BYTES), mtime_ns=1)
+        await (root / "old").create(world.random.randbytes(5 * FILE_BYTES))
         await (root / "old").remove()
         await grid.chores.finished()
         parts, appends = [world.random.randbytes(70_000), *(bytes([number]) for number in range(60))], []

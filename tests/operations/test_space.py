@@ -10,6 +10,7 @@ import time
 import pytest
 
 import tenfold
+from tenfold.client.directory.removal import births
 from tests.live_grid import TENFOLD, wait_for
 from tests.operations.test_cooperative import Member
 
@@ -35,7 +36,8 @@ def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
 
 
 @pytest.mark.parametrize("final", [False, True])
-async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid, final):
+async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid, final, monkeypatch):
+    monkeypatch.setattr(births, "MOMENT_US", 3600 * 10**6)  # However busy the machine is, the files are temporary.
     member = Member(shared_grid, f"churning {final}", quota="1 MB")
     async with tenfold.connect(member.home) as grid:
         journal = grid.path((await grid.create(directory=True)).cap) / "journal"

@@ -73,7 +73,7 @@ async def split_verdict(world, trashed):
 async def test_the_trash_gives_way_if_three_refuse_and_one_is_silent(world):
     device, root, file = await split_verdict(world, 8)
     await device.run(file.create(world.random.randbytes(3 * PART), None, new_key=True))
-    assert len(await device.run(root.trash())) in (4, 5)
+    assert len(await device.run(root.trash())) in (3, 4)  # Three are needed, and counts may be an eighth too high.
 
 
 @simulated(servers=14, group_bits=3, converges=False)

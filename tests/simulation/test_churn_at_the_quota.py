@@ -2,9 +2,6 @@
 
 import asyncio
 
-import pytest
-
-from tenfold.errors import RefusedError
 from tenfold.protocol.wire.messages import Look
 from tests.operations.test_quotas import set_quota
 from tests.simulation.taps import kind_of
@@ -42,7 +39,6 @@ async def test_a_save_that_needs_the_room_of_one_entry_does_not_ask_about_the_ot
     assert sum(looks) < 30 * 10
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a removal's notice makes the file's version guarded")
 @simulated(converges=False)
 async def test_small_files_in_the_trash_do_not_fill_the_history(world):
     await set_quota(world, 60 * ENTRY_BYTES)

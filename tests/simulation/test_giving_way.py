@@ -1,4 +1,4 @@
-"""The trash gives way on real servers: as far as a save needs it, and in time for that save."""
+"""Scraps give way on real servers: as far as a save needs them, and in time for that save."""
 
 import asyncio
 from contextlib import suppress
@@ -15,12 +15,12 @@ PART = 100_000
 
 
 async def filled(world, parts):
-    """A directory whose trash has that many files, under a quota that leaves no room."""
+    """A directory whose trash has that many temporary files, under a quota that leaves no room."""
 
     async def fill(grid):
         root = grid.path((await grid.create(directory=True)).cap)
         for number in range(parts):
-            await (root / str(number)).create(world.random.randbytes(PART), mtime_ns=1)
+            await (root / str(number)).create(world.random.randbytes(PART))
             await (root / str(number)).remove()
         await grid.chores.finished()
         await asyncio.sleep(5)
@@ -89,9 +89,9 @@ async def test_nothing_gives_way_if_the_servers_own_counts_hide_that_it_would_no
     async def fill(grid):
         root = grid.path((await grid.create(directory=True)).cap)
         for number in range(30):
-            await (root / str(number)).create(world.random.randbytes(PART), mtime_ns=1)
-        for number in range(16):
-            await (root / str(number)).remove()
+            await (root / str(number)).create(world.random.randbytes(PART))
+            if number < 16:
+                await (root / str(number)).remove()
         await grid.chores.finished()
         return root
 

@@ -13,12 +13,12 @@ from tests.simulation.world import simulated
 
 
 async def household(world):
-    """A directory with five files in its trash, and a tree that has a large file of a colleague's."""
+    """A directory with five temporary files in its trash, and a tree that has a large file of a colleague's."""
 
     async def fill(grid):
         root = grid.path((await grid.create(directory=True)).cap)
         for number in range(5):
-            await (root / str(number)).create(world.random.randbytes(PART), mtime_ns=1)
+            await (root / str(number)).create(world.random.randbytes(PART))
             await (root / str(number)).remove()
         await (root / "tree/below").mkdir(parents=True)
         await (root / "tree/own").create(b"own")

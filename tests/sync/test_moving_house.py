@@ -37,7 +37,9 @@ def test_a_running_folder_that_is_moved_and_leaves_a_symlink_goes_on(a, root, on
 
 
 @pytest.mark.parametrize("is_running", [False, True])
-def test_a_file_can_move_to_another_folder_although_the_quota_holds_it_only_once(a, b, live, tmp_path, is_running):
+def test_a_file_that_the_quota_holds_only_once_moves_to_another_folder_when_the_trash_is_emptied(
+    a, b, live, tmp_path, is_running
+):
     member, film = Uploader(live, tmp_path, quota="10 MB"), os.urandom(6_000_000)
     for device, alias in (a, "one"), (b, "two"):
         member("alias", "create", alias)
@@ -45,7 +47,9 @@ def test_a_file_can_move_to_another_folder_although_the_quota_holds_it_only_once
     a.write({"film": film, "notes": b"notes"}), a.once(), b.once()
     (a / "film").rename(b / "film")
     if is_running:
-        b.start(), wait_for(lambda: "quota" in b.said), a.start(), b.wait_until_synced(1)
+        b.start(), wait_for(lambda: "'tenfold trash empty'" in b.said), a.start()
+        wait_for(lambda: "film" in member("trash", "list", "one:").text)
+        member("trash", "empty", "one:"), b.wait_until_synced(1)
     else:
-        b.once(code=4), a.once(), b.once()
+        b.once(code=4), a.once(), b.once(code=4), member("trash", "empty", "one:"), b.once()
     assert member("get", "two:film").stdout == film and a.files() == {"notes": b"notes"}

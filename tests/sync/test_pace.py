@@ -10,7 +10,8 @@ from tenfold import Kind
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.config.device import load_device
 from tenfold.errors import RefusedError
-from tenfold.frontends.sync.acting import room
+from tenfold.format.refusal import Reason
+from tenfold.frontends.sync.acting import room, workers
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.reporting.progress import Meter
 from tenfold.frontends.sync.trees import Local
@@ -59,7 +60,7 @@ async def test_a_file_that_the_disk_cannot_hold_is_not_downloaded(a, root, monke
     assert a.files() == {"note": b"note"} and 600_000 not in streamed
 
 
-@pytest.mark.parametrize("then", ["more is free", "a removal", "half an hour"])
+@pytest.mark.parametrize("then", ["more is free", "half an hour"])
 async def test_what_the_quota_has_refused_is_not_sent_again_until_there_may_be_room(monkeypatch, then):
     async def free_bytes():
         return state.free
@@ -82,11 +83,34 @@ async def test_what_the_quota_has_refused_is_not_sent_again_until_there_may_be_r
     assert sent == ["small"]
     state.now += 1800 if then == "half an hour" else 120
     state.free += then == "more is free"
-    if then == "a removal":
-        await attempt(Step(Do.REMOVE_LOCAL, "old"))
     with pytest.raises(RefusedError):
         await attempt(adding("large", 10**7))
     assert sent[-1] == "large"
+
+
+@pytest.mark.parametrize("reason", [Reason.OVER_QUOTA, Reason.HISTORY_FULL])
+@pytest.mark.parametrize("room_at_s", range(1000, 1120, 7))
+async def test_a_refused_step_is_done_within_a_minute_of_there_being_room(monkeypatch, reason, room_at_s):
+    async def free_bytes():
+        return 10**7 * (state.now >= room_at_s)
+
+    async def run(step):
+        async with quota.spending(step):
+            if state.now < room_at_s:
+                (refusal := RefusedError("no room")).reason, refusal.owner = reason, b"sam"
+                refusal.short_bytes = reason == Reason.OVER_QUOTA
+                raise refusal
+        done.append(step)
+
+    state, done, steps = SimpleNamespace(now=0), [], [adding("early", 10**6), adding("late", 10**6)]
+    for module in room, workers:
+        monkeypatch.setattr(module, "system", SimpleNamespace(now=lambda: state.now))
+    peers = SimpleNamespace(identity=SimpleNamespace(admission=SimpleNamespace(key=b"sam")))
+    quota, crew = room.Quota(SimpleNamespace(peers=peers, free_bytes=free_bytes)), workers.Workers(run, id, set())
+    for state.now in range(room_at_s + 60):
+        crew.give([step for step in steps[: 1 + (state.now > 10)] if step not in done])
+        await crew._drain(crew._queues["new"])
+    assert {*done} == {*steps}
 
 
 def test_a_file_managers_litter_does_not_keep_a_deleted_directory(a, root):

@@ -317,13 +317,15 @@ def test_a_kept_version_gives_way_before_a_file_that_was_deleted_earlier(member_
     member_with_quota("trash", "restore", "work:thesis")
 
 
-def test_old_trash_gives_way_for_what_an_older_file_replaces(member_with_quota, tmp_path):
+def test_what_an_older_file_replaces_is_kept_once_the_trash_has_been_emptied(member_with_quota, tmp_path):
     (top := tmp_path / "folder").mkdir()
     (top / "junk").write_bytes(os.urandom(5_000_000)), (top / "plan").write_bytes(os.urandom(3_000_000))
     member_with_quota("sync", "work:", top, "--once")
     member_with_quota("rm", "work:junk")
     (top / "plan").write_bytes(b"Monday's"), os.utime(top / "plan", (10**9, 10**9))
-    member_with_quota("sync", "work:", top, "--once")
+    assert b"'tenfold trash empty'" in member_with_quota("sync", "work:", top, "--once", code=4).stderr
+    assert "5000000 junk" in member_with_quota("trash", "list", "work:").text
+    member_with_quota("trash", "empty", "work:"), member_with_quota("sync", "work:", top, "--once")
     assert "3000000 plan (conflict" in member_with_quota("trash", "list", "work:").text
 
 
@@ -554,16 +556,15 @@ def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade
 def test_newer_work_does_not_give_way_to_the_upload_of_a_directory_that_is_restored_whole(
     a, member_with_quota, is_edited
 ):
-    """The quota has room for only one film. If the two differ, the backup's waits."""
+    """The quota has room for only one film. So the backup's waits."""
     a.home, a.cap, film = member_with_quota.home, "work:", os.urandom(6_000_000)
     a.write({"site/film": film, "site/plan": b"Monday's", "other": b""}), a.once(), a.shell("cp -a site ../backup")
     newer = {"site/plan": b"Tuesday's", "site/new": b"new"} | ({"site/film": b"cut" + film} if is_edited else {})
     a.write(newer), a.once()
     a.shell("rm -r site && cp -a ../backup site")
     a.once(code=None)  # The upload may begin before the old film is in the trash.
-    a.once(code=4 if is_edited else 0)
-    if is_edited:
-        a.shell("rm site/film")
+    a.once(code=4)
+    a.shell("rm site/film")
     (name,) = set(re.findall(r"site \(replaced \w+\)", member_with_quota("trash", "list", "work:").text))
     member_with_quota("trash", "restore", f"work:{name}"), a.once()
     assert {*newer.values(), b"Monday's"} <= {*a.files().values()}

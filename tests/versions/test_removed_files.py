@@ -1,18 +1,18 @@
-"""Trash that gives way to a save does not take with it what files held a day ago."""
+"""Removed files outlast the saves that want their room, and a restore brings them back at a full quota."""
 
 import asyncio
 import os
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
-from unittest import mock
 
 import pytest
 
-from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import HIDDEN, State
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.fingerprints import stamps_under
-from tenfold.client.directory.trash.member_trash import MemberTrash
-from tenfold.errors import DeletedError, RefusedError
+from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.errors import ConflictError, DeletedError, RefusedError
 from tenfold.peers.kept import Lists
 from tenfold.protocol.file import accounting
 from tests.operations.test_cooperative import Member
@@ -42,6 +42,18 @@ async def read(root, names):
     return {name: await (await (root / name).open()).read() for name in names}
 
 
+async def extort(world, root, names, size=SIZE, into=""):
+    """Saves each under a new name and removes it, and goes on when it is refused. Returns how often that was."""
+    refused = 0
+    for name in names:
+        try:
+            await (root / f"{into}{name}.locked").create(world.random.randbytes(size))
+        except RefusedError:
+            refused += 1
+        await (root / name).remove()
+    return refused
+
+
 @pytest.mark.parametrize("first", ["nothing", "edit", "rename"])
 @on_device()
 async def test_yesterdays_files_outlast_ransomware_that_saves_under_new_names(world, grid, first):
@@ -52,52 +64,50 @@ async def test_yesterdays_files_outlast_ransomware_that_saves_under_new_names(wo
         await (root / "tmp").create(world.random.randbytes(SIZE))
         await (root / "tmp").rename(root / "a")
         await settled()
-    for name in texts:
-        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
-        await (root / name).remove()
+    assert await extort(world, root, texts) == 2
     await settled()
     changes = {(change.action, change.path[-1]) for change in await root.restore_to(before)}
-    assert changes == {("create", "a"), ("create", "b"), ("undelete", "c"), ("trash", "d")}
+    assert changes == {("undelete", "a"), ("undelete", "b"), ("undelete", "c"), ("trash", "d")} | (
+        {("revert", "a")} if first != "nothing" else set()
+    )
     assert await read(root, texts) == texts
 
 
 @on_device()
 async def test_ransomware_is_undone_at_once_to_the_moment_before_it_began(world, grid):
     root, texts, before = await two_days_old(world, grid, "abc", pause_s=0)
-    for name in texts:
-        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
-        await (root / name).remove()
+    await extort(world, root, texts)
     await root.restore_to(before)
     assert await read(root, texts) == texts
 
 
 @on_device()
-async def test_the_burst_is_refused_once_history_is_full(world, grid):
+async def test_the_burst_is_refused_once_the_quota_is_full(world, grid):
     root, texts, before = await two_days_old(world, grid, "abcefgh", 105_000)
-    with pytest.raises(RefusedError, match=r"over quota.*tenfold restore.*tenfold trash empty"):
+    with pytest.raises(RefusedError, match=r"over quota.*tenfold trash empty"):
         for name in texts:
             await (root / name).remove()
             await (root / f"{name}.locked").create(world.random.randbytes(125_000))
     await settled()
-    assert {change.action for change in await root.restore_to(before)} == {"create", "undelete", "trash"}
+    assert {change.action for change in await root.restore_to(before)} == {"undelete", "trash"}
     assert await read(root, texts) == texts
 
 
 @on_device()
-async def test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses(world, grid):
+async def test_no_scrap_gives_way_to_a_rewrite_that_a_full_history_refuses(world, grid):
     root, _, _ = await two_days_old(world, grid, "abc")
-    await (root / "draft").create(world.random.randbytes(SIZE), mtime_ns=1)
+    await (root / "draft").create(world.random.randbytes(SIZE))
+    await (root / "draft").remove()
     for name in "ab":
         await (root / name).put(world.random.randbytes(SIZE))
     await settled()
-    await (root / "draft").remove()
     with pytest.raises(RefusedError, match="history is full"):
         await (root / "c").put(world.random.randbytes(SIZE + 100_000))
     assert [one.path for one in await root.trash()] == ["draft"]
 
 
 @on_device()
-async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_takes(world, grid):
+async def test_yesterdays_files_stay_in_the_trash_for_a_save_that_needs_them_all(world, grid):
     root, _, _ = await two_days_old(world, grid, "a")
     await (root / "b").create(world.random.randbytes(600_000))
     await later(world, 2, reviewed=False)
@@ -110,18 +120,17 @@ async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_ta
 
 @pytest.mark.parametrize("has_junk", [False, True])
 @on_device()
-async def test_at_the_ceiling_only_todays_trash_gives_way(world, grid, has_junk):
-    """The old entry has been in the trash for over a day, so its deletion would keep no history, and always pass."""
+async def test_at_the_ceiling_only_todays_scraps_give_way(world, grid, has_junk):
     root, _, _ = await two_days_old(world, grid, "ab", 400_000)
     await (root / "a").remove()
     await later(world, 2, reviewed=False)
     await (root / "b").put(world.random.randbytes(400_000))
-    await (root / "junk").create(world.random.randbytes(150_000), mtime_ns=1)
+    await (root / "junk").create(world.random.randbytes(150_000))
     if has_junk:
         await (root / "junk").remove()
         await (root / "new").create(world.random.randbytes(120_000))
     else:
-        with pytest.raises(RefusedError, match=r"history is full.*tenfold coop quota"):
+        with pytest.raises(RefusedError, match="tenfold trash empty"):
             await (root / "new").create(world.random.randbytes(150_000))
     assert [one.path for one in await root.trash()] == ["a"]
 
@@ -137,30 +146,30 @@ async def check_erased(world, grid, files):
 
 
 async def fill_quota(path):
-    """To the last few bytes. No trash gives way."""
+    """To the last few bytes."""
     file = await path.create(b"")
     await settled()
-    with mock.patch.object(MemberTrash, "_free", mock.AsyncMock(return_value=False)):
-        for bits in range(19, 3, -1):
-            with suppress(RefusedError):
-                await file.append(b"x" * (1 << bits))
-        await settled()
+    for bits in range(19, 3, -1):
+        with suppress(RefusedError):
+            await file.append(b"x" * (1 << bits))
+    await settled()
 
 
 @pytest.mark.parametrize("into", ["", "new/"])
 @on_device()
-async def test_a_restore_makes_its_room_from_what_was_added(world, grid, into):
+async def test_a_restore_at_a_full_quota_leaves_what_was_added_in_the_trash(world, grid, into):
     root, texts, before = await two_days_old(world, grid, "abcefgh", 105_000)
     if into:
         await (root / "new").mkdir()
         await (root / "h").rename(root / "new/h")
     for name in "abce":
-        await (root / name).remove()
-        await (root / f"{into}{name}.locked").create(world.random.randbytes(140_000))
+        await (root / name).remove(final=True)
+        await (root / f"{into}{name}.locked").create(world.random.randbytes(100_000))
     await settled()
     await fill_quota(root / f"{into}note")
     await root.restore_to(before)
     assert await read(root, texts) == texts
+    assert sum(one.size for one in await root.trash()) > 500_000
 
 
 @pytest.mark.parametrize("more", [0, 12], ids=["one", "more than the overdraft covers"])
@@ -185,7 +194,7 @@ async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added
 
 @on_device()
 async def test_what_a_restore_needs_does_not_give_way_to_it(world, grid):
-    """History does not guard a file of today, so it would be gone for good."""
+    """No hold covers a file of today, so it would be gone for good."""
     root, texts, _ = await two_days_old(world, grid, "a")
     texts["z"] = world.random.randbytes(SIZE)
     await (root / "z").create(texts["z"])
@@ -194,7 +203,7 @@ async def test_what_a_restore_needs_does_not_give_way_to_it(world, grid):
     await asyncio.sleep(5)
     await root.grid.aliases.create("away")
     await (root / "d").rename(root.grid.path("away:d"))  # Making it again needs room before "z" is back.
-    await (root / "a").remove()
+    await (root / "a").remove(final=True)
     await (root / "locked").create(world.random.randbytes(3 * SIZE))
     await (root / "z").remove()
     await settled()
@@ -203,10 +212,26 @@ async def test_what_a_restore_needs_does_not_give_way_to_it(world, grid):
     assert await read(root, texts) == texts
 
 
+async def begin_giving_way(directory):
+    """As release 0.8.0 did with the only entry of a trash, before it deleted the file and kept its history."""
+
+    async def begin(rows):
+        await rows.set(entry.name, None)
+        name = f"{entry.name}{HIDDEN}history00c0de"
+        await rows.set(name, entry.but(name=name, state=State.DISCARDED))
+
+    await directory.grid.chores.finished()
+    trash = Table(directory.grid, trash_cap((await directory.entry()).write_cap))
+    (entry,) = (await trash.listing()).entries
+    assert entry.trash.fingerprint
+    await trash.edit(begin)
+    return directory.grid.file(entry.write_cap)
+
+
 @pytest.mark.parametrize("is_renamed", [False, True], ids=["plain", "saved by renaming"])
 @pytest.mark.parametrize("how", ["empty", "forget", "final", "expiry"])
 @on_device()
-async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(world, grid, how, is_renamed):
+async def test_a_file_that_gave_way_into_history_in_0_8_0_can_still_be_read_and_erased(world, grid, how, is_renamed):
     root, texts, before = await two_days_old(world, grid, ["d/a", "d/b"], 420_000)
     files = [file := await (root / "d/a").open()]
     if is_renamed:
@@ -218,6 +243,8 @@ async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(wor
         await later(world, 9)
         before = await moment(grid)
     await (root / "d/a").remove()
+    await (await begin_giving_way(root / "d")).delete(itself=True, keep_history=True)
+    await root.grid.directory(trash_cap((await (root / "d").entry()).write_cap)).tidy()
     await (root / "new").create(world.random.randbytes(420_000))
     await settled()
     assert not await root.trash()
@@ -233,12 +260,12 @@ async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(wor
 
 
 @pytest.mark.parametrize("then", ["restore", "empty", "wait"])
-@pytest.mark.parametrize("removed", ["d", "d/a"], ids=["a tree", "more than the allowance"])
+@pytest.mark.parametrize("removed", ["d", "d/a"], ids=["a tree", "a file"])
 @on_device()
-async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid, removed, then):
+async def test_a_large_removal_stays_in_the_trash_until_that_is_emptied_or_a_week_is_over(world, grid, removed, then):
     root, texts, before = await two_days_old(world, grid, ["d/a"], 700_000)
     await (root / removed).remove(recursive=True)
-    await (root / "junk").create(world.random.randbytes(SIZE), mtime_ns=1)
+    await (root / "junk").create(world.random.randbytes(SIZE))
     await (root / "junk").remove()
     with pytest.raises(RefusedError, match="tenfold trash empty"):
         await (root / "new").create(world.random.randbytes(600_000))
@@ -250,7 +277,9 @@ async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid
         await root.restore_to(before)
         assert await read(root, texts) == texts
     else:
-        await (root.empty_trash() if then == "empty" else later(world, 1.01, reviewed=False))
+        if then == "wait":
+            await later(world, 7.01, reviewed=False)
+        await (root.empty_trash() if then == "empty" else root.grid.trash.expire_early())
         await (root / "new").create(world.random.randbytes(400_000))  # What was removed is held.
         await later(world, 8, reviewed=False)
         await reviewed(world)
@@ -258,68 +287,50 @@ async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid
 
 
 @on_device()
-async def test_a_session_that_sleeps_before_deleting_spares_a_file_that_is_back(world, grid, monkeypatch):
-    async def sleepy(file, *, before=None, **options):
-        async def check_and_sleep(draft):
-            await before(draft)
-            asleep.set()
-            await woken.wait()
-
-        if not options.get("keep_history"):
-            return await delete(file, before=before, **options)
+async def test_a_session_of_0_8_0_that_sleeps_before_deleting_is_overtaken(world, grid):
+    async def check_and_sleep(draft):
         if asleep.is_set():
-            raise RefusedError("history is full, for the moment")
-        return await delete(file, before=check_and_sleep, **options)
+            raise ConflictError("its row has been called off")
+        asleep.set()
+        await woken.wait()
 
     root, texts, before = await two_days_old(world, grid, "ab", 420_000)
-    asleep, woken, delete = asyncio.Event(), asyncio.Event(), File.delete
+    asleep, woken = asyncio.Event(), asyncio.Event()
     await (root / "a").remove()
-    monkeypatch.setattr(File, "delete", sleepy)
-    save = asyncio.create_task((root / "new").create(world.random.randbytes(420_000)))
+    file = await begin_giving_way(root)
+    deleting = asyncio.create_task(file.delete(itself=True, before=check_and_sleep, keep_history=True))
     await asleep.wait()
     other = Grid(grid.peers, None, b"secret").path("home:")
     with pytest.raises(RefusedError, match="tenfold trash empty"):
         await (other / "more").create(world.random.randbytes(420_000))
     assert [change.action for change in await other.restore_to(before)] == ["undelete"]
     woken.set()
-    with pytest.raises(RefusedError):
-        await save
+    with pytest.raises(ConflictError):
+        await deleting
     assert await read(other, texts) == texts
 
 
 @pytest.mark.parametrize("then", ["save", "empty"])
 @pytest.mark.parametrize("is_deleted", [False, True], ids=["before", "after"])
 @on_device()
-async def test_another_device_goes_on_from_a_kill_around_the_deletion(world, grid, monkeypatch, is_deleted, then):
-    async def stuck(file, **options):
-        if is_deleted:
-            await delete(file, **options)
-        reached.set()
-        await asyncio.Event().wait()
-
-    async def save(grid):
-        await Grid(grid.peers, None, b"secret").path("home:lost").create(world.random.randbytes(420_000))
-
+async def test_another_device_goes_on_from_a_kill_of_0_8_0_around_the_deletion(world, grid, is_deleted, then):
     root, texts, before = await two_days_old(world, grid, "ab", 420_000)
-    file, device, delete, reached = await (root / "a").open(), world.device(), File.delete, asyncio.Event()
     await (root / "a").remove()
-    await root.grid.chores.finished()
-    monkeypatch.setattr(File, "delete", stuck)
-    saving = asyncio.ensure_future(device.run(save(device.grid)))
-    await reached.wait()
-    device.kill()
-    saving.cancel()
-    monkeypatch.undo()
+    file = await begin_giving_way(root)
+    if is_deleted:
+        await file.delete(itself=True, keep_history=True)
+    root = Grid(grid.peers, None, b"secret").path("home:")
     if then == "empty":
         await root.empty_trash()
         await check_erased(world, grid, [file])
     else:
-        await (root / "new").create(world.random.randbytes(420_000))
+        with nullcontext() if is_deleted else pytest.raises(RefusedError, match="tenfold trash empty"):
+            await (root / "new").create(world.random.randbytes(420_000))
         await root.restore_to(before)
         assert await read(root, texts) == texts
 
 
-def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back(make_grid, tmp_path):
+def test_on_real_servers_removed_files_make_no_room_and_all_come_back(make_grid, tmp_path):
     texts = {name: os.urandom(600_000) for name in "abc"}
     with days_ago(2, tmp_path):
         member = Member(grid := make_grid(), "extorted", quota="2 MB")
@@ -329,9 +340,9 @@ def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back
     grid.stop()
     grid.start(*range(10))
     before = datetime.now(UTC).isoformat()
-    for name, code in ("a", 0), ("b", 4):
+    for name, size, code in ("a", 100_000, 0), ("b", 600_000, 4):
         member("rm", f"mine:{name}")
-        said = member("put", "-", f"mine:{name}.locked", stdin=os.urandom(600_000), code=code).stderr
+        said = member("put", "-", f"mine:{name}.locked", stdin=os.urandom(size), code=code).stderr
     assert "tenfold trash empty" in str(said)
     member("restore", "mine:", "--at", before)
     assert {name: member("get", f"mine:{name}").stdout for name in member("ls", "mine:").text.split()} == texts
@@ -339,7 +350,6 @@ def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back
 
 @on_device()
 async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, grid):
-    """One that was empty yesterday too gives way, and is made again from its held version."""
     root, texts, _ = await two_days_old(world, grid, ["d/a", "d/b", "d/c"])
     await (root / "empty").mkdir()
     await later(world, 2, reviewed=False)
@@ -349,16 +359,14 @@ async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, 
         await (root / "d" / name).rename(root / name)
     for name in "empty", "d":
         await (root / name).remove()
-    for name in "abc":
-        await (root / name).remove()
-        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
+    await extort(world, root, "abc")
     await settled()
-    assert ("create", "home:empty", "") in await root.restore_to(before)
+    assert ("undelete", "home:empty", "") in await root.restore_to(before)
     assert await read(root, texts) == texts
 
 
 @on_device()
-async def test_a_file_that_a_fast_clock_made_is_guarded_once_it_has_had_its_name_for_a_day(world, grid):
+async def test_a_file_that_a_fast_clock_made_does_not_give_way(world, grid):
     (root, _, _), text = await two_days_old(world, grid, ""), world.random.randbytes(SIZE)
     world.devices[0].skew_s += 8 * 3600
     await (root / "thesis").create(text)
@@ -369,7 +377,8 @@ async def test_a_file_that_a_fast_clock_made_is_guarded_once_it_has_had_its_name
     await asyncio.sleep(5)
     await (root / "thesis").remove()
     await settled()
-    await (root / "noise").create(world.random.randbytes(4 * SIZE))
+    with pytest.raises(RefusedError, match="tenfold trash empty"):
+        await (root / "noise").create(world.random.randbytes(4 * SIZE))
     await root.restore_to(before)
     assert await read(root, ["thesis"]) == {"thesis": text}
 

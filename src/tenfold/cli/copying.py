@@ -10,7 +10,7 @@ import errno
 import os
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 
 from tenfold.base.database_files import LOG_INDEX, database_of
@@ -86,10 +86,7 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
         inside = inside and not await unfinished.is_noted()
     if inside and isinstance(target, GridEnd):
         await target.load([source.name for source in sources])
-    with progress_bar() as progress, ExitStack() as sparing:
-        for source in sources:  # One that is in the trash must not give way to its own copy.
-            for cap in source.caps if isinstance(source, GridEnd) else ():
-                sparing.enter_context(grid.trash.sparing(cap))
+    with progress_bar() as progress:
         await Copy(progress, recursive=arguments.recursive, salvage=arguments.salvage).run(
             sources, target, inside=inside, unfinished=None if inside else unfinished
         )

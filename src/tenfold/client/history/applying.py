@@ -8,7 +8,7 @@
    added is in the trash, and they may use the overdraft.
 5. The other files get their old content. Then the logs of databases go through these steps.
 
-Nothing of the old tree gives way to these saves.
+These saves may use the owner's second quota, so nothing has to be deleted for them.
 """
 
 from collections.abc import Iterable
@@ -42,9 +42,6 @@ class Applying:
         top = self._plan.top
         with finishing(f"only some of {top.path} may be restored, so repeat the command", lambda: self._begun):
             async with AsyncExitStack() as stack:
-                for _, old in top.under():
-                    for cap in filter(None, (*old.entry.caps, old.cap)):
-                        stack.enter_context(self._session.trash.sparing(cap))
                 guards = [databases.unused(self._session, item.entry, item.path) for item in self._touched()]
                 await each(guards, stack.enter_async_context, AT_ONCE)
                 await self._apply()

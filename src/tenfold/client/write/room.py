@@ -98,11 +98,8 @@ class Room:
                 refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
                     raise
-                said = str(refusal)
                 # It must not follow a later edit.
                 if not await self._has_room(refusal, turn) or self._saved_turn > turn:
-                    if error is not refusal:  # It quotes the refusal, which may have gained advice.
-                        error.args = (str(error).replace(said, str(refusal)),)
                     raise
             else:
                 self._saved_turn = max(self._saved_turn, turn)

@@ -104,11 +104,11 @@ def _of_hindrance(hindrance: Hindrance, paths: list[str], cause: str) -> Need:
         advice = "Move your changes to a folder of your own, or ask for a code that lets you make changes."
         return Need("Changes are refused in a folder that you may only read", advice, waiting)
     advice = (
-        "Delete files that you no longer need, or ask your cooperative for more room."
+        "Delete what you no longer need and then empty the trash, or ask your cooperative for more room."
         " A file that a colleague made counts as theirs, so then they must."
     )
-    title = "There is no room for some of your changes"
-    return Need(title, advice, f"{waiting}: {cause}", "Look through your files", link("files"))
+    title, cause = "There is no room for some of your changes", cause.partition(". ")[0]  # The rest names commands.
+    return Need(title, advice, f"{waiting}: {cause}", "Look through the trash", link("trash"))
 
 
 def _of_problem(top: Path, path: str, cause: str) -> Need:

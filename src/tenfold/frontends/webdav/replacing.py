@@ -28,14 +28,13 @@ async def create(holder: Directory, upload: Upload, *, replace: bool) -> tuple[E
 @asynccontextmanager
 async def vacated(place: GridPath, old: Entry) -> AsyncIterator[None]:
     """Moves `old` to the trash, so that the block can rename something to its place. If that fails, it comes back."""
-    with place.grid.trash.sparing(old.cap) if old.cap else nullcontext():
-        await place.pinned(old.mark).remove(recursive=True)
+    await place.pinned(old.mark).remove(recursive=True)
+    try:
+        yield
+    except TenfoldError:
         try:
-            yield
-        except TenfoldError:
-            try:
-                if not await place.find():
-                    await place.restore()
-            except TenfoldError as error:
-                log.warning("%r was not replaced, and is still in the trash: %s", old.name, error)
-            raise
+            if not await place.find():
+                await place.restore()
+        except TenfoldError as error:
+            log.warning("%r was not replaced, and is still in the trash: %s", old.name, error)
+        raise

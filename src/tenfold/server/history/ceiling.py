@@ -3,8 +3,7 @@
 1. A member's files and what is promised stay under the ceiling, of one and a half quotas. A save that would pass it is
    refused. Other history is not counted, since it gives way. A guarded version counts only as far as it is larger
    than its file's holds, so that a second rewrite in a day is seldom refused.
-2. Deleting and cutting short always pass. They only move bytes from the files to the holds. But trash that gives way
-   to a save, by a deletion that keeps history, counts as a rewrite, since that save will take its room.
+2. Deleting and cutting short always pass. They only move bytes from the files to the holds.
 3. A member who changes at most a sixteenth of the quota's worth of files each day is never refused. Eight such days
    fill the half quota, so at a full quota they pass the ceiling a little: by what the shelf adds, and by a ninth day
    for two hours after midnight.
@@ -108,11 +107,10 @@ class Ceiling:
 
     def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
         base, owner = state.copies[-1] if state.copies else None, owner_of(header.deed)
-        is_giving_way = header.deleted and header.history and base and base.header.chunks
         is_cut = header.deleted or (base and header.chunks < base.header.chunks and added_chunks <= 1)
         taken_over = 0 if header.deleted else self._others_held_bytes(header.index, owner.key)
         is_new_owner = base and not header.deleted and owner_of(base.header.deed).key != owner.key
-        if is_cut and not (is_giving_way or taken_over or is_new_owner):
+        if is_cut and not (taken_over or is_new_owner):
             return
         cost = self._cost(base, header, added_chunks, holding.day_of(header, self._now_s)) if base else _Cost()
         cost = cost._replace(held_bytes=cost.held_bytes + taken_over)
@@ -129,7 +127,7 @@ class Ceiling:
         quota = max(files, given)  # A member whose quota was lowered can still edit what they have.
         most = max(quota, 2 * given * takes_back)
         if not (base or _tidies(header)) and files + growth > most:
-            return  # The quota refuses it. Trash may then give way, and today's is not held.
+            return  # The quota refuses it. Scraps may then give way, and today's are not held.
         growth = min(growth, most - files)
         total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
         if total <= ceiling and self._fits_the_grid(owner.key, growth + cost.held_bytes + guarded, ceiling):

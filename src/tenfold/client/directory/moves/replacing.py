@@ -2,7 +2,7 @@
 
 The file itself cannot go there: its caps are to show the one that takes its name, and content is signed for one key.
 So the trash gets a copy first, and without one nothing is replaced. At a full quota the copy uses the overdraft, and
-only if that is not enough does older trash give way.
+only if that is not enough do scraps give way.
 """
 
 from contextlib import AbstractAsyncContextManager, aclosing, nullcontext, suppress
@@ -65,8 +65,7 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
         return Kept()
     if old.counted and not moved.counted:  # The file itself goes to the trash.
         return Kept(old)
-    start, holder = await each([source, target], GridPath.holder)
-    holder.session.trash.spare(start.cap)
+    holder = await target.holder()
     try:
         with preparing():
             if old.counted:  # A hard link too, since its other names may be replaced at the same moment.
@@ -76,9 +75,7 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
     except HasCountsError:
         raise
     except (RefusedError, UnavailableError) as error:
-        is_full = isinstance(error, RefusedError) and error.owner == holder.session.peers.identity.admission.key
-        room = ", and 'tenfold trash empty' may make room" * is_full
-        error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy{room} ({error})",)
+        error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy ({error})",)
         raise
 
 
@@ -124,7 +121,6 @@ async def _trash_content(
 
     cap = WriteCap(holder.session.peers.host.random.randbytes(KEY_BYTES))
     copy = Entry.for_cap(old.name, cap, old.mode, owned=True)
-    holder.session.trash.spare(cap)  # The command's other copies must not push it out.
     async with holder.expecting(copy) as arrival:
         content.seek(0)
         await arrival.file.create(content, None, new_key=True, sections=sections, history=True)

@@ -6,12 +6,12 @@ from functools import partial
 from tenfold.client.directory.background.chores import RETRY_S
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.legacy import giving_way as legacy_giving_way
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.removal.births import SavedSince, how_if_young, unless_saved_since
 from tenfold.client.directory.removal.removing import Before, Removal
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.directory.trash import into_history
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
 from tenfold.client.directory.trash.trashed import How
 from tenfold.client.directory.trash.unchanged import free_unless_changed, put_back
@@ -20,8 +20,8 @@ from tenfold.errors import TenfoldError
 
 async def free(holder: Holder, row: Entry) -> None:
     try:
-        if into_history.is_begun(row):
-            return await into_history.finish(holder, row)
+        if legacy_giving_way.is_begun(row):
+            return await legacy_giving_way.call_off(holder, row)
         if legacy_marks.is_half_renamed(row):  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
         if row.trash.fingerprint:

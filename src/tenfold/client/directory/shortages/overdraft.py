@@ -53,4 +53,4 @@ async def finding_room(create: Callable[[Sections | None], Awaitable[None]], may
     except RefusedError as refusal:
         if not refusal.short_bytes:
             raise
-    await create(None)  # An ordinary save, for which the trash gives way.
+    await create(None)  # An ordinary save, to which scraps give way.

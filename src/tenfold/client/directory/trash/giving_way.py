@@ -25,6 +25,9 @@ from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
 
+SURELY_KEPT_S = 7 * 86_400
+FREE_PART = 10
+"""The quota is nearly full while less than one in so many of its bytes is free."""
 _WEIGHED_AT_ONCE = 64
 
 
@@ -34,6 +37,11 @@ class _StaysError(TenfoldError):
 
 def is_scrap(item: Item) -> bool:
     return bool(item.label and item.label.is_precaution) or item.how is How.SPENT
+
+
+def is_temporary(item: Item) -> bool:
+    """A scrap whose own maker removed it within moments. See `removal/births.py`."""
+    return bool(item.label and item.label.is_precaution) and item.how is How.SPENT
 
 
 def _turn_of(item: Item) -> tuple[bool, int]:

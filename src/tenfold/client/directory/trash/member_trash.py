@@ -6,15 +6,14 @@ What others have removed from shared directories is found by walking from the al
 """
 
 import asyncio
+import logging
 import math
-import sys
-from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from collections.abc import Callable
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.api.usage import own_usage
+from tenfold.client.api.usage import own_usage, used_besides
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -30,21 +29,20 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import due_among, expire, seems_due
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
-from tenfold.client.directory.trash.giving_way import GivingWay, is_scrap
-from tenfold.client.directory.trash.trashed import How, trash_cap
+from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap, is_temporary
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing
 from tenfold.client.directory.unshare.relinking import notes_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
+
+log = logging.getLogger(__name__)
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
 _SEARCHED_FOR_USAGE = 64
-_SURELY_KEPT_S = 7 * 86_400
-_FREE_PART = 10
-_CURE = "What is in the trash counts too. 'tenfold trash list' shows it, and 'tenfold trash empty' deletes it for good"
 
 
 class Member(Session, Protocol):
@@ -78,7 +76,6 @@ class MemberTrash:
         self._session = session
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
-        self._spared: Counter[bytes] = Counter()
         self._expired_s = -math.inf
         self._making_room = asyncio.Lock()
         self._rooms_made = self._searches = 0
@@ -88,8 +85,8 @@ class MemberTrash:
         """The files whose saves have had another try since."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
-        self._has_trash = False
-        """Whether that search passed over anything that is no scrap."""
+        self._served = b""
+        """The index of the file for which the last room was made."""
 
     @property
     def lists(self) -> list[WriteCap]:
@@ -120,38 +117,42 @@ class MemberTrash:
         while True:
             await asyncio.sleep(EXPIRING_EVERY_S)
             self.expire_soon()
-            with suppress(TenfoldError):
-                await self.expire_temporary()
-                await self.expire_early()
+            for expire_some in self.expire_temporary, self.expire_early:
+                with suppress(TenfoldError):
+                    await expire_some()
 
     async def expire_temporary(self) -> None:
         """Servers hold whatever has seen a midnight, so a program's temporary files stay for only an hour or two."""
 
         def is_due(item: Item) -> bool:
-            return bool(item.label and item.label.is_precaution and item.how is How.SPENT and item.removed_us < due_us)
+            return is_temporary(item) and item.removed_us < before_us
 
         if self._noted:
-            reach, due_us = await self._reach(0), self._now_us() - EXPIRING_EVERY_S * 10**6
-            chosen = await self._choose(reach, self._session.peers.key, sys.maxsize, is_due)
+            reach, before_us = await self._reach(0), self._now_us() - EXPIRING_EVERY_S * 10**6
+            chosen = await self._choose(reach, self._session.peers.identity.admission.key, math.inf, is_due)
             await discard(self._session, [*chosen], judged_by=reach)
 
     async def expire_early(self) -> None:
         """Keeps a tenth of the quota free, as far as what has been in the trash for a week allows."""
+        listed = (await listing(self._session, self._list)).entries
+        if any(one.mtime_ns // 1000 <= self._now_us() - SURELY_KEPT_S * 10**6 for one in listed):
+            usage = await own_usage(self._session.peers)
+            if (wanted_bytes := usage.used_bytes + usage.quota_bytes // FREE_PART - usage.quota_bytes) > 0:
+                await self.free_week_old(wanted_bytes)
+
+    async def free_week_old(self, wanted_bytes: int) -> None:
+        """The week must be over by this device's clock and by the servers', for all that goes with an entry."""
 
         def is_old(item: Item) -> bool:
             return all(0 < one.since_us <= before_us for one in reach.under(item) or [item] if one.label)
 
-        session, before_us = self._session, self._now_us() - _SURELY_KEPT_S * 10**6
-        if not (self._list and any(one.mtime_ns // 1000 <= before_us for one in await self._listed())):
-            return
-        usage = await own_usage(session.peers)
-        if (wanted_bytes := usage.used_bytes + usage.quota_bytes // _FREE_PART - usage.quota_bytes) > 0:
-            before_us = min(before_us, await session.servers_clock.now_us(self._list.index) - _SURELY_KEPT_S * 10**6)
-            chosen = await self._choose(reach := await self._reach(), session.peers.key, wanted_bytes, is_old)
-            await discard(session, [*chosen], judged_by=reach)
-
-    async def _listed(self) -> list[Entry]:
-        return (await listing(self._session, self._list)).entries
+        assert self._list
+        session, reach = self._session, await self._reach()
+        before_us = min(self._now_us(), await session.servers_clock.now_us(self._list.index)) - SURELY_KEPT_S * 10**6
+        chosen = await self._choose(reach, session.peers.identity.admission.key, wanted_bytes, is_old)
+        for item in chosen:
+            log.warning("the quota is nearly full, so %r is deleted from the trash, where it has had a week", item.path)
+        await discard(session, [*chosen], judged_by=reach)
 
     async def expire(self) -> None:
         """Frees what has had its 30 days in the trashes on the list."""
@@ -225,19 +226,6 @@ class MemberTrash:
         entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first(lambda item: True)
         return sum([size async for _, size in entries]), is_all
 
-    def spare(self, cap: Cap) -> None:
-        """Keeps a file or directory from giving way to any later save of this session."""
-        self._spared[cap.index] += 1
-
-    @contextmanager
-    def sparing(self, cap: Cap) -> Iterator[None]:
-        """Keeps a file or directory that is being copied from giving way to its own copy."""
-        self.spare(cap)
-        try:
-            yield
-        finally:
-            self._spared -= Counter([cap.index])
-
     async def make_room(self, refusal: RefusedError) -> bool:
         """Frees what a save lacked, from the oldest scraps. Returns whether the save is worth another try.
 
@@ -255,10 +243,8 @@ class MemberTrash:
                 self._searches += 1
                 with suppress(TenfoldError):
                     if await self._free(refusal):
-                        self._rooms_made += 1
+                        self._rooms_made, self._served = self._rooms_made + 1, refusal.index
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
-        if self._rooms_made == seen and self._has_trash and _CURE not in str(refusal):
-            refusal.args = (f"{refusal}. {_CURE}",)
         return self._rooms_made != seen
 
     async def _free(self, refusal: RefusedError) -> bool:
@@ -268,21 +254,36 @@ class MemberTrash:
             if left:
                 await finish_freeing(session, left)
                 return True
-        self._has_trash = any(item.label and not is_scrap(item) for item in reach.items)
-        chosen = await self._choose(reach, refusal.owner, refusal.short_bytes, is_scrap, refusal.index)
-        if (found_bytes := sum(chosen.values())) < refusal.short_bytes:
+        if not any(map(is_scrap, reach.items)):
+            self._too_little[refusal.owner] = self._searches, 0
+            return False
+        enough_bytes = await self._shortage(refusal)
+        chosen = await self._choose(reach, refusal.owner, enough_bytes, is_scrap, refusal.index)
+        if (found_bytes := sum(chosen.values())) < enough_bytes:
             self._too_little[refusal.owner] = self._searches, found_bytes
             return False
         await discard(session, [*chosen], judged_by=reach)
         return True
 
+    async def _shortage(self, refusal: RefusedError) -> int:
+        """Of over ten servers, each may refuse by only those of the member's files that it holds.
+
+        So the whole count decides, once for each save. It is taken without what other holders have accepted of that.
+        """
+        session = self._session
+        if session.quota_lag_s and refusal.owner == session.peers.key and refusal.index != self._served:
+            with suppress(UnavailableError):
+                used_bytes = await used_besides(session.peers, refusal.index)
+                return max(refusal.short_bytes, used_bytes - refusal.fitting_bytes)
+        return refusal.short_bytes
+
     async def _choose(
-        self, reach: _Reach, member: bytes, wanted_bytes: int, may_go: Callable[[Item], bool], *saving: bytes
+        self, reach: _Reach, member: bytes, wanted_bytes: float, may_go: Callable[[Item], bool], *saving: bytes
     ) -> dict[Item, int]:
         """The oldest that free so much, or else all that may go. Each with what it frees."""
         chosen: dict[Item, int] = {}
         if reach.aliases is not None:
-            giving = GivingWay(self._session, reach, member, {*saving, *reach.aliases, *self._spared, *self.wanted()})
+            giving = GivingWay(self._session, reach, member, {*saving, *reach.aliases, *self.wanted()})
             async with aclosing(giving.oldest_first(may_go)) as entries:
                 async for item, size in entries:
                     chosen[item] = size

@@ -340,10 +340,8 @@ class Unsharing:
             former = [*former, *_caps(names)]
             if self._heirs and await self._heirs.announce(former, new, is_given=any(old.is_given for _, old in names)):
                 names = [Name(holder, await holder.edit(partial(_note_given, old))) for holder, old in names]
-            with self._session.trash.sparing(entry.write_cap):
-                times = await (
-                    copy := _Copy(self._session, names, new, seal, self._copies_links, bool(self._heirs))
-                ).take_over()
+            copy = _Copy(self._session, names, new, seal, self._copies_links, bool(self._heirs))
+            times = await copy.take_over()
             hidden = [row for row in copy.rows if row.hidden]
             if shown := [row for row in copy.rows if row.cap and row.cap.index in self._fresh]:
                 self._refusal = ConflictError(f"the link {shown[0].name!r} has shown a new cap to the old ones")

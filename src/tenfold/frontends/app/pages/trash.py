@@ -24,7 +24,7 @@ pages = Pages()
 async def ask_to_delete(visit: Visit) -> web.Response:
     place = visit.place
     entry = await place.entry()
-    undoing = "You can take it out of the trash for 30 days, unless its room is needed before."
+    undoing = "You can take it out of the trash for 30 days, or for a week if your room is nearly used up."
     if not entry.cap or entry.counted:
         effect = f"It disappears from every computer that has it. {undoing}"
         if entry.is_shared:

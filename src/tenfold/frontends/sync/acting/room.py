@@ -5,18 +5,19 @@ import errno
 import math
 import shutil
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
 from tenfold.base import system
 from tenfold.client.api.grid import Grid
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
-from tenfold.frontends.sync.planning.planner import REMOVALS, Do, Step
+from tenfold.frontends.sync.planning.planner import Do, Step
 
 HEADER_BYTES = 10_000
 """A file is charged at most this much more than its size."""
-ASK_S, PROBE_S = 60.0, 1800.0
+ASK_S, PROBE_S = 20.0, 1800.0
+"""With `workers.NO_ROOM_PAUSE_S`, a refused step is done within a minute of there being room."""
 RESERVE_BYTES, RESERVE_PART = 100_000_000, 0.01
 """A fetch leaves other programs the least of these two and its own size."""
 
@@ -24,12 +25,11 @@ RESERVE_BYTES, RESERVE_PART = 100_000_000, 0.01
 class Quota:
     """Once the servers have refused so many new bytes, as many or more are refused here, until there may be room.
 
-    There may be once more is free, or something has gone to the trash, which gives way. A device's folders tell each
-    other of that through a file's time. What goes there in other ways is not seen, so the servers get another try
-    after `PROBE_S`.
+    There may be once more is free. Scraps that would give way are not seen, so the servers get another try after
+    `PROBE_S`.
     """
 
-    def __init__(self, grid: Grid, home: Path | None = None) -> None:
+    def __init__(self, grid: Grid) -> None:
         self._grid, self._asking = grid, asyncio.Lock()
         self._refusal = RefusedError()
         self._refused_bytes = math.inf
@@ -37,18 +37,12 @@ class Quota:
         self._free_bytes = math.inf
         self._own: set[str] = set()
         """The paths that were refused. Any other file that exists may be charged to a colleague."""
-        self._removals = home and home / "synced" / "last-removal"
-        self._removal_before_ns = 0
-        """Its time when the refused step began."""
 
     @asynccontextmanager
     async def spending(self, step: Step) -> AsyncIterator[None]:
         """Around any step."""
         needed = _growth_of(step)
         is_own = step.do is Do.ADD_REMOTE or step.path in self._own
-        removal_ns = self._last_removal_ns() if needed > 0 else self._removal_before_ns
-        if removal_ns != self._removal_before_ns:
-            self.forget()
         if is_own and needed >= self._refused_bytes and not await self._may_have_room(needed):
             raise self._refusal.with_traceback(None)
         try:
@@ -58,19 +52,9 @@ class Quota:
                 self._own.add(step.path)
                 if needed < self._refused_bytes:
                     self._refusal, self._refused_bytes, self._refused_at = error, needed, system.now()
-                    self._asked_at, self._removal_before_ns = -math.inf, removal_ns
+                    self._asked_at = -math.inf
             raise
         self._own.discard(step.path)
-        if step.do in REMOVALS:
-            self.forget()
-        if step.do is Do.REMOVE_REMOTE and self._removals:
-            with suppress(OSError):  # A device's folder may be read-only.
-                self._removals.touch()
-
-    def _last_removal_ns(self) -> int:
-        with suppress(OSError):
-            return self._removals.stat().st_mtime_ns if self._removals else 0
-        return 0
 
     def forget(self) -> None:
         self._refused_bytes = math.inf

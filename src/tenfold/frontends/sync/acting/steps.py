@@ -107,7 +107,7 @@ class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self.meter, self.throttle = Meter(), Throttle(remote.grid.peers.host)
         self._copier = Copier(replace=False)
-        self.quota, self._disk = Quota(remote.grid, remote.grid.folder), Disk(folder.own)
+        self.quota, self._disk = Quota(remote.grid), Disk(folder.own)
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)

@@ -26,6 +26,7 @@ from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError, RefusedError
 from tenfold.format.caps import WriteCap
+from tenfold.format.refusal import Reason
 from tenfold.frontends.sync.acting.uploading import upload
 from tenfold.frontends.sync.disk.content import BLOCK_BYTES, ChangedError, digest_of, modified_ns, shares_block
 from tenfold.frontends.sync.disk.folder import Folder, conflict_name
@@ -44,13 +45,15 @@ _OVERTAKEN = EntryExistsError, NoSuchEntryError, NotDirectoryError, NotFoundErro
 
 class Suspicion(enum.Enum):
     WEAK = enum.auto()
-    """An earlier content, or a slow rewrite: mostly from an undo or a dump. Only its like give way to its copy."""
+    """An earlier content, or a slow rewrite: mostly from an undo or a dump. Its copy gives way to saves."""
     STRONG = enum.auto()
-    """Its copy counts as a removed file, for which older trash gives way."""
+    """Its copy counts as a removed file."""
 
 
 class NoRoomError(RefusedError):
     """The quota cannot hold the copy."""
+
+    reason = Reason.OVER_QUOTA
 
 
 class Suspicions:

@@ -10,7 +10,15 @@ from tenfold.base.tasks import stop, until_one_ends
 from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES
 from tenfold.client.directory.concurrency import NAMES_AT_ONCE
 from tenfold.client.directory.entry import Kind
-from tenfold.errors import ConflictError, OutcomeUnknownError, OverloadedError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    ConflictError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
+from tenfold.format.refusal import Reason
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.trees import above, is_within, parent_of
@@ -28,8 +36,8 @@ LANES = {
 }
 """Each kind of step has its own workers, so that a heap of new photos or open logs holds up no document's save."""
 LARGE_BYTES = 1 << 20
-FIRST_PAUSE_S, PASSING_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 120.0
-"""The pause before a failed step is repeated doubles, up to one limit or the other."""
+FIRST_PAUSE_S, PASSING_PAUSE_S, NO_ROOM_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 30.0, 120.0
+"""The pause before a failed step is repeated doubles, up to the limit for its cause."""
 
 
 class Failure(NamedTuple):
@@ -64,6 +72,14 @@ def _bulk_of(step: Step) -> int:
 
 def _essence(step: Step) -> object:
     return step.do, step.to, step.remote, step.local and (step.local.content, step.local.stamp)
+
+
+def _longest_pause_s(error: TenfoldError | OSError) -> float:
+    if isinstance(error, RefusedError) and error.reason in (Reason.OVER_QUOTA, Reason.HISTORY_FULL):
+        return NO_ROOM_PAUSE_S
+    return (
+        PASSING_PAUSE_S if isinstance(error, ChangedError | UnavailableError | OutcomeUnknownError) else LASTING_PAUSE_S
+    )
 
 
 class Workers:
@@ -184,7 +200,6 @@ class Workers:
             await asyncio.sleep(0)
 
     def _note_failure(self, step: Step, error: TenfoldError | OSError) -> None:
-        passing = isinstance(error, ChangedError | UnavailableError | OutcomeUnknownError)
         pause_s = 2 * self.failures[step.path].pause_s if self.has_failed(step) else FIRST_PAUSE_S
-        pause_s = min(pause_s, PASSING_PAUSE_S if passing else LASTING_PAUSE_S)
+        pause_s = min(pause_s, _longest_pause_s(error))
         self.failures[step.path] = Failure(step, error, pause_s, system.now() + pause_s)
