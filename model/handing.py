@@ -11,7 +11,8 @@ nothing, and say that they have it whole. The search uses the product's own rule
 | stuck | With every server in reach, some giver waits for ever |
 
 A new holder may first have its share as a current version, which an unconfirmed save replaces without keeping it. One
-that says that the version has given way is like a liar, since the allowance is a reason to lose it.
+that says that the version has given way is like a liar, since the allowance is a reason to lose it. But an honest one
+says so too if it has not heard of a lowered quota, which the giver remembers.
 """
 
 from collections import deque
@@ -20,7 +21,7 @@ from itertools import product
 from typing import NamedTuple
 
 from model.search import Result, unwound
-from tenfold.protocol.file.handing import Custody, Fate, Spread, fate, firm_shares
+from tenfold.protocol.file.handing import Custody, Fate, Spread, fate, firm_shares, understood
 
 SLOTS, LIARS, NEEDED = 10, 3, 3
 
@@ -66,7 +67,7 @@ def _firm(count, seated, swapping, freeing):
     return count(holders[freeing], holders, whole)
 
 
-def _steps(state, liars, rule, count):
+def _steps(state, liars, rule, count, remembers):
     leavers = state.waiting + state.deceived + state.covered
     for silent in range(leavers + 1):
         spread = Spread(state.seated + liars, state.seated + state.swapping + state.freeing + leavers - silent, silent)
@@ -81,6 +82,7 @@ def _steps(state, liars, rule, count):
             (Custody.EARLY, state.plus(waiting=-1, empty=1)),
             (Custody.LACKING, state.plus(waiting=-1, empty=1)),
             (Custody.NO_ROOM, state.plus(waiting=-1, empty=1)),
+            (understood(Custody.GAVE_WAY, has_former_quota=remembers), state.plus(waiting=-1, empty=1)),
         ):
             if silent < leavers and rule(custody, spread, is_current=False, has_other_slot=False) is not Fate.OWED:
                 yield "leave", after
@@ -91,7 +93,7 @@ def _steps(state, liars, rule, count):
     yield "free", state.plus(freeing=-1, empty=1)
 
 
-def exhaust_handing(rule=fate, counting=firm_shares):
+def exhaust_handing(rule=fate, counting=firm_shares, *, remembers=True):
     """Breadth first. `saves` counts the steps in which a giver is done."""
     count = done = 0
     for liars, waiting, swapping in product(range(LIARS + 1), range(SLOTS + 1), range(SLOTS + 1)):
@@ -99,7 +101,7 @@ def exhaust_handing(rule=fate, counting=firm_shares):
         visited, queue = {start}, deque([(start, None)] * (start.seated >= 0))
         while queue:
             state, path = queue.popleft()
-            steps = [(step, after) for step, after in _steps(state, liars, rule, counting) if min(after) >= 0]
+            steps = [one for one in _steps(state, liars, rule, counting, remembers) if min(one[1]) >= 0]
             if state.seated + state.waiting + state.swapping + state.deceived <= LIARS:
                 return Result(count, done, "lost", unwound(path))
             if not steps and state.seated + liars < SLOTS:

@@ -1,12 +1,14 @@
 """Where there are trustees, a lower quota or a smaller disk erases no earlier version."""
 
+import asyncio
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from model.approvals import START
+from model.approvals import START, consented
 from model.keepers import FIRST, signer
 from tenfold.config.server import ServerFolder
 from tenfold.config.settings import Settings
@@ -14,12 +16,17 @@ from tenfold.format.deed import Pass, Role
 from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.membership import lowerings
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.approvals import Approval
 from tenfold.protocol.membership.quotas import SECTION
 from tenfold.protocol.membership.roster import Identity
-from tests.keepers.test_approvals import guarded
+from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.status_messages import Holdup
+from tests.keepers.test_approvals import guarded, sign, spread
+from tests.repair.test_leaving import publish as publish_to_all
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, later, settled, shelved
 from tests.versions.holding import held, limit, reviewed
+from tests.versions.test_handing_over import causes, read_anew, see_off
 from tests.versions.test_keeping import publish
 
 ANN, BEN = b"a" * 32, b"b" * 32
@@ -95,6 +102,27 @@ def test_a_server_that_restarts_keeps_the_disk_that_the_roster_has_lately_taken(
     assert ServerFolder(identity, book.roster, Path(), book.file(), Settings("", Path())).disk_bytes == disk_bytes
 
 
+KNOWS = {ANN: lowerings.Former(900, 50)}
+NEW = lowerings.FOR_A_NEWCOMER
+BOASTS = {ANN: lowerings.Former(10**9, 10**9), BEN: lowerings.Former(10**9), b"": lowerings.Former(10**9)}
+
+
+@pytest.mark.parametrize(
+    ("answers", "remembered"),
+    [
+        ([KNOWS] * 4 + [NEW] * 8 + [None] * 6, KNOWS),
+        ([KNOWS] + [{}] * 3 + [None] * 6, KNOWS),
+        ([KNOWS] * 4 + [{}] * 3, KNOWS),
+        ([KNOWS] * 4 + [BOASTS] * 3, KNOWS),
+        ([{}] * 3 + [NEW] * 8 + [None] * 4, NEW),
+        ([KNOWS] + [NEW] * 8, KNOWS),
+        ([NEW] * 6 + [None] * 3, {}),
+    ],
+)
+def test_a_newcomer_takes_the_lowerings_that_its_fellows_remember(answers, remembered):
+    assert lowerings.learned(NEW, answers, 100) == remembered
+
+
 async def rewritten_and_left_no_quota(world):
     """The keeper's key alone lowers it, although there are trustees. The second text is held."""
 
@@ -144,6 +172,68 @@ async def test_a_lower_quota_binds_history_once_the_versions_from_before_it_have
     assert quotas() == {1000}
     await later(world, 1, reviewed=False)
     assert quotas() == {1}
+
+
+async def replaced_after_a_lowering(world, device):
+    """Returns a file with three earlier versions, its texts, and the ten servers that had it."""
+
+    async def script(grid):
+        file = await grid.create(texts[0])
+        for text in texts[1:]:
+            await file.replace(text)
+        await settled()
+        await limit(world, grid, 1)
+        await spread(world)
+        return file
+
+    texts, old = [world.random.randbytes(50_000) for _ in range(4)], list(world.servers)
+    file = await device.run(script(device.grid))
+    for server in (new := await world.add_servers(10, wait=False)):
+        server.kill()
+    world.retire(*old)
+    sign(world, consented(Approval.of(world.roster), "t0 t1 t2").put_in(world.roster))
+    for server in new:
+        server.roster = world.roster, world.roster_raw
+        server.start()
+    await publish_to_all(world)
+    await world.until(lambda: not set(old) & set(world.holders(file)), 600)
+    return file, texts, old
+
+
+@simulated(group_bits=0, packets=True, converges=False)
+async def test_servers_that_join_after_a_lowering_keep_history_in_its_former_room_and_no_more(world):
+    device, _ = await guarded(world)
+    await device.run(limit(world, device.grid, 10**6))
+    await spread(world)
+    file, texts, old = await replaced_after_a_lowering(world, device)
+    books, now_s = [one.server.membership.book for one in world.servers], world.servers[0].host.wall_us() / 1e6
+    assert [book.quota_for_history(device.grid.peers.key, 1000, now_s) for book in books] == [10**6] * 20
+    assert {book.quota_for_history(BEN, 1000, now_s) for book in books} == {1000}
+    await reviewed(world)
+    await see_off(old)
+    assert await read_anew(world, file.cap) == texts
+
+
+@simulated(group_bits=0, packets=True, converges=False)
+async def test_a_newcomer_that_hears_from_nobody_takes_any_quota_to_have_been_lowered(world):
+    device, _ = await guarded(world)
+    world.hold(News, where=lambda news: news.lowerings is not None)
+    file, texts, old = await replaced_after_a_lowering(world, device)
+    await reviewed(world)
+    await see_off(old)
+    assert await read_anew(world, file.cap) == texts
+
+
+@simulated(group_bits=0, packets=True, converges=False)
+async def test_leavers_keep_the_versions_for_which_their_successors_know_of_no_room(world):
+    """As when those run release 0.8.0."""
+    device, _ = await guarded(world)
+    world.patches.enter_context(mock.patch.object(lowerings, "FOR_A_NEWCOMER", {}))
+    file, texts, old = await replaced_after_a_lowering(world, device)
+    await asyncio.sleep(300)
+    assert [await shelved(server, file) for server in old] == [3] * 10
+    assert {cause for server in old for cause in await causes(server)} == {Holdup.NO_ROOM}
+    assert await read_anew(world, file.cap) == texts
 
 
 @simulated(servers=40, group_bits=0, packets=True, converges=False)

@@ -59,6 +59,10 @@ def test_the_model_of_a_hand_over_fails_with_any_one_mistake(mistake, failure):
     assert handing.exhaust_handing(handing.MISTAKES[mistake]).failure == failure
 
 
+def test_a_giver_that_goes_by_a_newcomers_lower_allowance_loses_a_version():
+    assert handing.exhaust_handing(remembers=False).failure == "lost"
+
+
 @pytest.mark.parametrize(("miscount", "failure"), [("only seated", "stuck"), ("each other", "lost")])
 def test_servers_that_swap_in_a_ring_count_on_each_other_one_way_only(miscount, failure):
     assert handing.exhaust_handing(counting=handing.MISCOUNTS[miscount]).failure == failure

@@ -3,7 +3,8 @@
 The *giver* names its versions, and the slot's holder gives a verdict on each. A version is freed only on proof:
 
 1. The holder has that share, whole and on its disk, and has read it back.
-2. The version has given way there, to its owner's allowance or to the limit on a file's versions.
+2. The version has given way there, to its owner's allowance or to the limit on a file's versions. While the giver
+   remembers a higher quota, of which the holder may not know, this means only that the holder has no room.
 3. A saved header has erased it, or it has expired by the giver's own clock. Those are rules of `keeping.py`.
 4. The giver has taken another slot of the group, and seven holders have different shares of the version whole.
    A shelf has one share of a file, so servers that have swapped slots would otherwise wait for each other.
@@ -59,6 +60,11 @@ class Fate(enum.Enum):
 def firm_shares(giver: bytes, holders: Sequence[bytes], whole: Mapping[bytes, int]) -> int:
     """Rule 4, given the share of each server that lists the version whole."""
     return len({share for key, share in whole.items() if holders[share] == key or (key in holders and key > giver)})
+
+
+def understood(custody: Custody, *, has_former_quota: bool) -> Custody:
+    """Rule 2."""
+    return Custody.NO_ROOM if custody is Custody.GAVE_WAY and has_former_quota else custody
 
 
 def fate(custody: Custody, spread: Spread | None, *, is_current: bool, has_other_slot: bool) -> Fate:

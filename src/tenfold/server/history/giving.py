@@ -102,6 +102,8 @@ class Giver:
         held = {one: kept.nights for one, kept in own.items() if self._falls_short(NO_NIGHTS, kept.nights)}
         fates = dict[bytes, Fate]()
         if not isinstance(verdicts, Holdup):
+            is_lowered = self._has_former_quota(index)
+            verdicts = {one: handing.understood(said, has_former_quota=is_lowered) for one, said in verdicts.items()}
             fates = await self._fates(index, view, {one: custody for one, custody in verdicts.items() if own[one].days})
             if saved := await self._saved_and_kept(index, fates, verdicts):
                 fates[saved.id] = Fate.FREED if await is_covered(saved) else Fate.OWED
@@ -122,6 +124,14 @@ class Giver:
         if verdicts.get(owed[0]) is Custody.EARLY and (self._membership.departing or self._has_other_slot(index)):
             await self._peers.ask(holder, Mend(index, share, awaited=False), LATE_S)  # A stand-in would put it off.
         return _HOLDUPS.get(verdicts[owed[0]], Holdup.COPYING) if owed[0] in verdicts else Holdup.COPYING
+
+    def _has_former_quota(self, index: bytes) -> bool:
+        """Whether the file's owner may have more room for history here than the roster shows."""
+        book, card = self._peers.groups.book, self._archive.card(index)
+        if book.lacks_quotas or not card:
+            return book.lacks_quotas or bool(book.lowerings)
+        now_s = self._holds.now_s()
+        return book.quota_for_history(card.owner, card.quota_bytes, now_s) > book.quota_of(card.owner, card.quota_bytes)
 
     def _falls_short(self, taken: Nights, wanted: Nights) -> bool:
         """Until the feature is on, the slot's holder may know nothing of holds. A clock that jumps ahead ends none."""
