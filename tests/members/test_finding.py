@@ -6,6 +6,7 @@ import unicodedata
 import pytest
 
 import tenfold
+from tenfold.cli.find import matcher
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.frontends.name_index import FOLDER, NameIndex
 from tests.versions.helpers import on_device, tree
@@ -106,3 +107,16 @@ def test_the_command_matches_names_as_they_are_typed_and_tells_the_age(shared_gr
     for wrong in ("--max-age", "-1"), ("--max-age", "nan"), ("--kind", "pipe"):
         cli("find", str(cap), *wrong, code=2)
     cli("find", f"{cap}/a.csv/b/2 {name}", code=2)
+
+
+@pytest.mark.parametrize(
+    ("name", "patterns"),
+    [
+        ("\u0130nşaat.txt", ["inşaat*", "?nşaat*", "[\u0130i]nşaat*"]),
+        ("Straße.txt", ["Stra?e*", "Stra[sß]e*", "STRASSE*"]),
+    ],
+)
+def test_a_letter_that_folds_to_two_is_still_one_letter(name, patterns):
+    for form in "NFC", "NFD":
+        assert [pattern for pattern in patterns if matcher(pattern)(unicodedata.normalize(form, name))] == patterns
+    assert not matcher(f"?{name}")(name)

@@ -6,6 +6,7 @@ import json
 import re
 import sys
 import unicodedata
+from collections.abc import Callable
 
 from tenfold.cli.options import seconds
 from tenfold.cli.places import PLACE, on_grid, shown
@@ -39,11 +40,11 @@ async def _find(grid: Grid, arguments: argparse.Namespace) -> None:
     if not (entry.cap and entry.cap.directory):
         raise NotDirectoryError(f"{path} is not a directory")
     await (index := NameIndex(grid, entry.cap, path)).update(arguments.max_age)
-    matches = re.compile(fnmatch.translate(_plain(arguments.name))).match
+    matches = matcher(arguments.name)
     rows: list[dict[str, str]] = []
     errors: list[TenfoldError] = []
     for name, found, error in index.names():
-        if matches(_plain(found.name)) and arguments.kind in (None, found.kind):
+        if matches(found.name) and arguments.kind in (None, found.kind):
             rows.append({"name": name, "kind": found.kind})
         if error and not errors:
             error.args = (f"{shown(name)}: {error}",)
@@ -62,5 +63,12 @@ async def _find(grid: Grid, arguments: argparse.Namespace) -> None:
         raise errors[0]
 
 
-def _plain(text: str) -> str:
-    return unicodedata.normalize("NFC", text.casefold())
+def matcher(pattern: str) -> Callable[[str], bool]:
+    """Folding finds `ß` by `ss`, but makes two letters of it. So names are also compared letter by letter, for `?`."""
+    by_letter = re.compile(fnmatch.translate(_composed(pattern)), re.IGNORECASE).match
+    folded = re.compile(fnmatch.translate(_composed(pattern.casefold()))).match
+    return lambda name: bool(by_letter(_composed(name)) or folded(_composed(name.casefold())))
+
+
+def _composed(text: str) -> str:
+    return unicodedata.normalize("NFC", text)
