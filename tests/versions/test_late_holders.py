@@ -13,6 +13,7 @@ from tests.simulation.machines import outcome
 from tests.simulation.test_meddling_servers import answer
 from tests.versions.helpers import contents, later, moment, on_device, settled
 from tests.versions.holding import held, set_time, today
+from tests.versions.test_mending import empty_and_wait
 from tests.versions.test_restoring_held import midnight
 from tests.versions.thieves import Thief, at_midnight
 
@@ -65,9 +66,9 @@ async def test_a_time_after_edits_that_four_holders_missed_overnight_gives_those
     await file.append(b"one")
     away = await switch_off(world, file, 4)
     for line in b" two", b" three":
-        await asyncio.sleep(600)
+        await later(world, 1 / 144, reviewed=False)
         await file.append(line)
-    await asyncio.sleep(600)
+    await later(world, 1 / 144, reviewed=False)
     evening = await moment(grid)
     await next_morning(world, grid, file, away)
     for time in evening, midnight(grid):
@@ -129,10 +130,10 @@ async def test_one_holder_that_was_off_for_a_week_decides_nothing_a_month_later(
     file = await grid.create(b"one")
     await asyncio.sleep(5)
     world.servers[0].kill()
-    await asyncio.sleep(3600)
+    await later(world, 1 / 24, reviewed=False)
     await file.append(b" two")
     between = await moment(grid)
-    await asyncio.sleep(600)
+    await later(world, 1 / 144, reviewed=False)
     await file.append(b" three")
     await settled()
     await next_morning(world, grid, file, world.servers[:1], days=7)
@@ -166,3 +167,21 @@ async def test_the_time_of_a_save_that_was_lost_with_seven_disks_gives_an_error_
         assert await (await file.revision(at=then, partial=True)).read() == b"first"
 
     await other.run(revive_and_look(other.grid.file(file.cap)))
+
+
+@pytest.mark.parametrize("erase", [overwrite_and_forget, delete])
+@on_device(converges=False)
+async def test_holders_that_adopt_an_erased_version_learn_when_it_was_replaced(world, grid, erase):
+    file = await grid.create(b"old")
+    await set_time(world, grid, 24 + 9)
+    before = await moment(grid)
+    await later(world, 1 / 24, reviewed=False)
+    await erase(file)
+    await later(world, 1 / 24, reviewed=False)
+    after = await moment(grid)
+    await set_time(world, grid, 24 + 9)
+    for first in 0, 3, 6:
+        await empty_and_wait(grid, world.servers[first : first + 3])
+    assert await (await file.revision(at=before)).read() == b"old"
+    if erase is overwrite_and_forget:
+        assert await (await file.revision(at=after)).read() == b"minutes"

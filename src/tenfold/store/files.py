@@ -1,7 +1,8 @@
 """Rows in the form that requests use, and how long a superseded version stays readable.
 
 The policy is one rule. A copy that leaves its file's state stays for GRACE_S, and for as long as a pin names it.
-Pins, and the copies that they keep, are part of the file's row, so they outlast a restart.
+Pins, and the copies that they keep, are part of the file's row, so they outlast a restart. A crash can lose a short pin,
+since that is in no log. So a copy from before the start stays until REPIN_S after it, for its readers to pin it again.
 """
 
 from collections import OrderedDict, deque
@@ -22,6 +23,7 @@ CACHED_BYTES = 4 << 20
 """Of the rows that are kept decoded though nothing needs them."""
 FILE_BYTES = 1024
 GRACE_S = 5.0
+REPIN_S = 30.0
 MAX_SUPERSEDED = 4096
 MAX_PINS = 4096
 SHORT_PIN_S = 60.0
@@ -54,10 +56,13 @@ class Version(msgspec.Struct, eq=False, gc=False):
     packs: frozenset[int]
     """At least those that its tree uses."""
     superseded_at: float | None = None
+    """Its grace counts from this, which just after a start may lie ahead."""
     replayable: bool = True
     """Whether recovery would have it: it is in its file's row, or was made after that was written."""
     left_day: int = 0
     """When it was superseded: see `holding.py`. 0 if that was before its row was written."""
+    is_new: bool = False
+    """It is known to have come since the start, so none of its pins is lost."""
 
     @property
     def rooted(self) -> Rooted:
@@ -253,7 +258,7 @@ class Files:
             leaving[copy.header.id, copy.share] = None
         if made:
             key = made.copy.header.id, made.copy.share
-            versions[key], leaving[key] = made, None
+            versions[key], leaving[key], made.is_new = made, None, now > 0
         for copy in state.copies:
             key = copy.header.id, copy.share
             leaving.pop(key, None)
@@ -261,8 +266,9 @@ class Files:
                 version = versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
             version.copy, version.superseded_at, version.replayable = copy, None, True
         for key in leaving:
-            versions[key].superseded_at, versions[key].left_day = now, day
-            self.superseded.append((now, file, key))
+            since = now if versions[key].is_new else max(now, REPIN_S - GRACE_S)
+            versions[key].superseded_at, versions[key].left_day = since, day
+            self.superseded.append((since, file, key))
         file.state, file.known = state, True
         self.recharge(file)
         self._heads.change(file.index, number, state)

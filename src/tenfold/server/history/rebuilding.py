@@ -116,14 +116,15 @@ def _size(offer: Offer) -> int:
 
 def _offered(header: Header, lists: VouchedLists) -> Kept:
     offer, nights = lists.offers.get(header.id), lists.to_adopt(header.id)
-    if not offer or (nights.last and not offer.is_vouched):
+    is_named = bool(offer and (offer.is_vouched or not nights.last))
+    if not (offer := offer if is_named else lists.ended(header.id)):
         return Kept.of(header, *Ending(lists.asked_s, is_seen=False, nights=nights, is_named=False))
     listed = offer.by_server.values()
     least_s = keeping.adopted_age_s([max(0, one.age_s - one.earlier_s) for one in listed], has_all=lists.has_all)
     seen_s = keeping.seen_date_s([offer.asked_s - one.age_s for one in listed if one.is_seen])
     likely_s = keeping.adopted_age_s(offer.ages_s, has_all=True) if seen_s is None else offer.asked_s - seen_s
     earlier_s = max(0, min(likely_s, offer.asked_s) - least_s)
-    return Kept.of(header, offer.asked_s - least_s, earlier_s, seen_s is not None, nights=nights)
+    return Kept.of(header, offer.asked_s - least_s, earlier_s, seen_s is not None, 0, nights, is_named)
 
 
 def _may_come(state: FileState, header: Header, share: int) -> bool:

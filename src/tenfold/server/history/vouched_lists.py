@@ -23,6 +23,8 @@ class VouchedLists(Lists):
         self._saved, self._batches = saved, batches
         self.holds: dict[bytes, Offer] = {}
         """The versions that some server holds, or has yet to replace."""
+        self._ended: dict[bytes, dict[bytes, Listed]] = {}
+        """By version and server, those that have been replaced there."""
 
     def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
         if not self._batches:
@@ -37,6 +39,8 @@ class VouchedLists(Lists):
                 by_server = self.holds.setdefault(listed.id, Offer(listed.id, {}, self.asked_s)).by_server
                 before = by_server[key].nights if key in by_server else NO_NIGHTS
                 by_server[key] = replace(listed, nights=listed.nights.joined(before))
+            for listed in reply.versions:
+                self._ended.setdefault(listed.id, {})[key] = listed
             reply = replace(reply, versions=[one for one in reply.versions if not one.is_only_held])
         return super().agrees(key, reply)
 
@@ -44,6 +48,11 @@ class VouchedLists(Lists):
         listers, testimony = self.holds[version].by_server if version in self.holds else {}, self.testimony
         numbered = testimony.numbered(version)
         return [testimony.until_outlived(numbered, one.nights) for one in listers.values()]
+
+    def ended(self, version: bytes) -> Offer | None:
+        """When it was replaced, if four say. That dates the next version, even if this one is only held."""
+        offer = Offer(version, self._ended.get(version, {}), self.asked_s)
+        return offer if offer.is_vouched else None
 
     def vouched(self, version: bytes) -> Nights:
         return vouching.vouched(self.listed(version))
