@@ -6,4 +6,6 @@
 
 **Fix.** Such a copy has no day until it is shown to stay. One that 0.8.0 has held gives an error if the next version skips it. [The rules](../what-a-midnight-had.md) have the costs and the failed trials.
 
-**Test:** the first four of `tests/versions/test_saves_at_midnight.py`.
+An independent tester of the fix found that such a copy's missing day was taken for a day far ahead, so each lost race was charged as a hold, and saves were refused at a fifth of the quota. It is now charged by the present day.
+
+**Test:** the first five of `tests/versions/test_saves_at_midnight.py`.

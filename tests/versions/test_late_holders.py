@@ -137,7 +137,9 @@ async def test_one_holder_that_was_off_for_a_week_decides_nothing_a_month_later(
     await file.append(b" three")
     await settled()
     await next_morning(world, grid, file, world.servers[:1], days=7)
-    await later(world, 25)
+    await later(world, 25, reviewed=False)
+    for server in world.servers[7:]:
+        server.latency_s += 0.05  # So the late one is among the seven that a listing hears.
     assert await (await file.revision(at=await moment(grid))).read() == b"one two three"
     with pytest.raises(UnlistedError) as error:
         await file.revision(at=between)

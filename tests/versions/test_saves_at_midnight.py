@@ -83,6 +83,18 @@ async def test_a_copy_beneath_a_claim_has_no_day_after_a_power_cut_either(world,
 
 
 @on_device(converges=False)
+async def test_a_write_beneath_a_claim_is_not_charged_as_a_hold_of_todays_version(world, grid):
+    file = await grid.create(world.random.randbytes(100_000))
+    base, hand = await file.own_header(), Hand(world, file)
+    refused, server = hand.sign(base, b"REFUSED", saved=base.version), hand.holders[0]
+    world.history.calls.pop()
+    await hand.claim(server, base.sequence + 100)
+    await hand.send(refused, server)
+    assert (await server.state(file.cap.index)).head == refused.header
+    assert server.server.history.ceiling.held_bytes(grid.peers.key) == 0
+
+
+@on_device(converges=False)
 async def test_holders_that_hear_only_the_next_day_that_a_raced_save_won_give_it_its_true_day(world, grid):
     file = await grid.create(b"old")
     base, hand, day = await file.own_header(), Hand(world, file), today(grid)

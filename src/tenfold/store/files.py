@@ -1,8 +1,8 @@
 """Rows in the form that requests use, and how long a superseded version stays readable.
 
 The policy is one rule. A copy that leaves its file's state stays for GRACE_S, and for as long as a pin names it.
-Pins, and the copies that they keep, are part of the file's row, so they outlast a restart. A crash can lose a short pin,
-since that is in no log. So a copy from before the start stays until REPIN_S after it, for its readers to pin it again.
+Pins, and the copies that they keep, are part of the file's row, so they outlast a restart. But a short pin is in no
+log, so a crash can lose it. A copy from before the start therefore stays until REPIN_S after it, to be pinned again.
 """
 
 from collections import OrderedDict, deque

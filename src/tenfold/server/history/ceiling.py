@@ -200,8 +200,11 @@ class Ceiling:
 
     def note_arrival(self, base: Copy, copy: Copy) -> None:
         """A version is charged as it comes. Otherwise any number could pass before the first is called saved."""
-        cost = self._cost(base, copy.header, copy.added_chunks, copy.day)
-        self._expect(base.header, cost, is_new=True)
+        self._expect(base.header, self._cost_of(base, copy), is_new=True)
+
+    def _cost_of(self, base: Copy, copy: Copy) -> _Cost:
+        day = holding.day_of(copy.header, self._now_s) if copy.day == holding.NOT_YET else copy.day
+        return self._cost(base, copy.header, copy.added_chunks, day)
 
     def note_hold(self, copy: Copy, state: FileState, *, is_new: bool = True) -> None:
         """The hold may not have been foreseen, as when only the notice came after midnight."""
@@ -241,7 +244,7 @@ class Ceiling:
         anchors = {copy for copy, _ in self._store.holds(index) if card and copy.header.id.startswith(card.anchor)}
         for base, copy in pairwise([*anchors, *state.copies]):
             if base.share == copy.share:
-                self._expect(base.header, self._cost(base, copy.header, copy.added_chunks, copy.day), is_new=False)
+                self._expect(base.header, self._cost_of(base, copy), is_new=False)
 
 
 def _counted(usage: Usage) -> list[int]:
