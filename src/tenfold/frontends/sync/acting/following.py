@@ -6,10 +6,12 @@ version in the trash does that, instead of deleting its own.
 
 The folder's copy may also be the last within its member's reach. It is erased only if the grid has that very version
 where this member can get it: under another name, in a trash, or in history. Otherwise it goes to the bin.
+A trash can be emptied, so what only that has stays as a spare copy: see `binning.py`.
 """
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
@@ -27,11 +29,12 @@ from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing, unfiled_item
 from tenfold.client.write.removed import takes_no_notice
-from tenfold.errors import DeletedError, NotFoundError, TenfoldError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.sync.disk.spares import LAST_COPY, NEEDLESS, Backing, Twin
 from tenfold.frontends.sync.grid.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
 from tenfold.frontends.sync.trees import DELETED, Remote, above, name_of, parent_of
@@ -84,12 +87,24 @@ def _may_have_been_conditional(item: Item) -> bool:
     return bool(is_checked) and (item.how is How.EMPTIED or not is_tree)
 
 
-async def _is_listed(grid: Grid, was: Remote, version: bytes) -> bool:
+async def _is_listed(grid: Grid, identity: str, version: bytes) -> bool:
     """Whether enough holders keep that version of the file. It takes one round trip, unlike a whole history."""
-    await (lists := Lists(grid.peers, bytes.fromhex(was.identity))).ask(lists.holders.servers)
+    await (lists := Lists(grid.peers, bytes.fromhex(identity))).ask(lists.holders.servers)
     offer = lists.offers.get(bytes.fromhex(version.decode()))
     listings = offer.by_server.values() if offer else ()
-    return sum(listed.is_whole and not listed.is_only_held for listed in listings) > LIARS
+    is_listed = sum(listed.is_whole and not listed.is_only_held for listed in listings) > LIARS
+    if not (is_listed or lists.has_quorum):
+        raise UnavailableError("too few servers have said which versions they keep")
+    return is_listed
+
+
+async def has_version(grid: Grid, identity: str, version: bytes) -> bool:
+    """As the file's current version, or in its history."""
+    with suppress(NotFoundError):
+        header = await grid.file(VerifyCap(bytes.fromhex(identity))).own_header()
+        if header.last_change[1].hex().encode() == version and not header.section(Tag.SUCCESSOR):
+            return True
+    return await _is_listed(grid, identity, version)
 
 
 class Following:
@@ -111,36 +126,48 @@ class Following:
                         await self._shared(item.entry, partial(_put_back, holder, item))
                     raise OutdatedError
 
-    async def can_give_back(self, path: str, was: Remote) -> bool:
-        """Whether the grid has the version of a file that was synced at this path. False if that cannot be told."""
+    async def backing(self, path: str, was: Remote) -> Backing:
+        """For the version of a file that was synced at this path. It is the last copy if that cannot be told."""
         version, now = was.content.removeprefix(DELETED), self._remote.entries.get(path)
         if version in (b"", UNKNOWN_CONTENT):
-            return False
+            return LAST_COPY
+        twin, kept = Twin(was.identity, version, int(time.time())), NEEDLESS
         with suppress(TenfoldError):
             if now and node_of(now).identity == was.identity:
                 cap = now.cap
-            elif cap := self._remote.tree.cap_of(was.identity) or await self._find_removed(path, was.identity):
-                if (await self._grid.file(cap).stat()).last_change.encode() == version:
-                    return True
-            elif now and await _may_be_renamed_over(self._grid, was):
-                cap = now.cap  # Its history goes back to that file, unless that is no longer listed.
-            return isinstance(cap, WriteCap) and await _is_listed(self._grid, was, version)
-        return False
+            else:
+                if not (cap := self._remote.tree.cap_of(was.identity)):
+                    cap, _ = await self._find_removed(path, was.identity)
+                if cap and (await self._grid.file(cap).stat()).last_change.encode() == version:
+                    return kept
+                if not cap and now and await _may_be_renamed_over(self._grid, was):
+                    cap = now.cap  # Its history goes back to that file, unless that is no longer listed.
+            if not isinstance(cap or self._remote.top, WriteCap):
+                return Backing(is_last=True, twin=twin)  # A writer may be able to get it back.
+            if cap and await _is_listed(self._grid, was.identity, version):
+                return kept
+        return LAST_COPY
 
-    async def _find_removed(self, path: str, identity: str) -> Cap | None:
-        """Follows the path's names from the top, both through directories and through their trashes."""
-        caps = {self._remote.top}
+    async def _find_removed(self, path: str, identity: str) -> tuple[Cap | None, bool]:
+        """Follows the path's names from the top, both through directories and through their trashes.
+
+        Also says whether it is a scrap there.
+        """
+        caps, scraps = {self._remote.top}, set[Cap | None]()
         for at in reversed([path, *above(path)][:-1]):
             holders, caps = [cap for cap in caps if cap.directory], set()
             for holder in holders:
                 if isinstance(holder, WriteCap):
-                    entries = [item.entry for item in await self._named(holder, parent_of(at), name_of(at))]
+                    items = await self._named(holder, parent_of(at), name_of(at))
+                    entries = [item.entry for item in items]
+                    scraps.update(item.entry.cap for item in items if item.label and item.how is How.SPENT)
                 else:
                     entries = list(filter(None, await self._remote.find([(holder, name_of(at))])))
                 for entry in entries:
                     if entry.cap and (entry.counted or not await self._has_ended(node_of(entry))):
                         caps.add(entry.cap)
-        return next((cap for cap in caps if identity_of(cap) == identity), None)
+        found = next((cap for cap in caps if identity_of(cap) == identity), None)
+        return found, found in scraps
 
     async def _has_ended(self, link: Remote) -> bool:
         return await self._shared(link, partial(has_ended, self._grid, link))

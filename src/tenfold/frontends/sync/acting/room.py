@@ -12,6 +12,7 @@ from tenfold.base import system
 from tenfold.client.api.grid import Grid
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
+from tenfold.frontends.sync.disk.bin import Bin
 from tenfold.frontends.sync.planning.planner import Do, Step
 
 HEADER_BYTES = 10_000
@@ -76,8 +77,15 @@ def _growth_of(step: Step) -> int:
 
 
 class Disk:
-    def __init__(self, place: Path) -> None:
-        self._place, self._promised_bytes = place, 0
+    def __init__(self, place: Path, last_copies: Bin) -> None:
+        self._place, self._bin, self._promised_bytes = place, last_copies, 0
+
+    def spare_bytes(self, size: int) -> float:
+        """What a download of this size may take."""
+        disk = shutil.disk_usage(self._place)
+        if not disk.total:  # Some FUSE disks tell no size.
+            return math.inf
+        return disk.free - self._promised_bytes - min(size, RESERVE_BYTES, RESERVE_PART * disk.total)
 
     @contextmanager
     def taking(self, size: int) -> Iterator[Callable[[int], None]]:
@@ -88,11 +96,12 @@ class Disk:
             size -= length
             self._promised_bytes -= length
 
-        disk = shutil.disk_usage(self._place)
-        spare = disk.free - self._promised_bytes - min(size, RESERVE_BYTES, RESERVE_PART * disk.total)
-        if disk.total and size > max(0, spare):  # Some FUSE disks tell no size.
-            sizes = f"it takes {show_size(size)}, and the disk can spare {show_size(max(0, spare))}"
-            raise OSError(errno.ENOSPC, f"No space left on device: {sizes}. Make room, or see 'tenfold sync --skip'")
+        if size > (spare := max(0, self.spare_bytes(size))):
+            sizes = f"it takes {show_size(size)}, and the disk can spare {show_size(spare)}"
+            advice = "Make room, or see 'tenfold sync --skip'"
+            if any(self._bin.place.glob("*")):
+                advice += f". Old copies take room in the bin, {self._bin.place}"
+            raise OSError(errno.ENOSPC, f"No space left on device: {sizes}. {advice}")
         self._promised_bytes += size
         try:
             yield note_written

@@ -43,6 +43,7 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync.acting import undoing
+from tenfold.frontends.sync.acting.binning import Binning
 from tenfold.frontends.sync.acting.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.acting.following import Following, has_ended
 from tenfold.frontends.sync.acting.room import Disk, Quota
@@ -59,6 +60,7 @@ from tenfold.frontends.sync.disk.busy_databases import copy_between_commits
 from tenfold.frontends.sync.disk.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.disk.folder import Folder
 from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.disk.spares import NEEDLESS, Backing
 from tenfold.frontends.sync.disk.system import identity_of as local_identity_of
 from tenfold.frontends.sync.disk.system import make_durable
 from tenfold.frontends.sync.grid.grid_tree import identity_of, node_of
@@ -107,7 +109,8 @@ class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self.meter, self.throttle = Meter(), Throttle(remote.grid.peers.host)
         self._copier = Copier(replace=False)
-        self.quota, self._disk = Quota(remote.grid), Disk(folder.own)
+        self.quota, self._disk = Quota(remote.grid), Disk(folder.own, folder.bin)
+        self.binning = Binning(remote.grid, folder.own, folder.spares)
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
@@ -591,8 +594,10 @@ class Steps:
         else:
             databases.check_no_stray_log(place)
         fetched = self._fetched(step.path, entry, place if mine else None)
-        async with self._asking_for_old(step) as is_on_grid, fetched as (incoming, theirs, remote):
-            is_last = bool(mine and not await is_on_grid and not await _starts_with(incoming, mine))
+        async with self._asking_for_old(step) as asking, fetched as (incoming, theirs, remote):
+            backing = await asking
+            if mine and backing != NEEDLESS and await _starts_with(incoming, mine):
+                backing = NEEDLESS
             if theirs.size and may_start_database(databases.start_of(incoming)):
                 # It was fetched between transactions if none is under way now, and it has not changed since.
                 await self._check.idle_on_grid(step.path, entry)
@@ -608,18 +613,18 @@ class Steps:
                 attributes.inherit(incoming, os.path.dirname(place), entry.mode & 0o777 | 0o600)
             theirs = replace(theirs, executable=bool(os.lstat(incoming).st_mode & stat.S_IXUSR))
             mtime_ns = os.lstat(incoming).st_mtime_ns
-            await self._install(step, place, incoming, theirs, remote, is_last=is_last)
+            await self._install(step, place, incoming, theirs, remote, backing)
             if not os.path.lexists(incoming):  # It has been put in place.
                 self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
 
     @asynccontextmanager
-    async def _asking_for_old(self, step: Step) -> AsyncIterator[Awaitable[bool]]:
+    async def _asking_for_old(self, step: Step) -> AsyncIterator[Awaitable[Backing]]:
         """Around a fetch, so that asking whether the grid can give back what that replaces takes no extra time."""
 
-        async def ask() -> bool:
+        async def ask() -> Backing:
             if not (step.local and step.synced) or has_changed(step.local, step.synced.local):
-                return True  # Nothing is replaced.
-            return await self._following.can_give_back(step.path, step.synced.remote)
+                return NEEDLESS  # Nothing is replaced.
+            return await self._following.backing(step.path, step.synced.remote)
 
         try:
             yield (task := asyncio.create_task(ask()))
@@ -642,6 +647,7 @@ class Steps:
             )  # Only now, so that this version was saved while it was shared.
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
+            await self.binning.make_room(snapshot.size - self._disk.spare_bytes(snapshot.size))
             with ExitStack() as stack:
                 self.meter.note_fetched(path, 0, snapshot.size)
                 note_written = stack.enter_context(self._disk.taking(snapshot.size))
@@ -667,7 +673,7 @@ class Steps:
                 os.unlink(incoming)
 
     async def _install(
-        self, step: Step, place: str, incoming: str, theirs: Local, remote: Remote, *, is_last: bool
+        self, step: Step, place: str, incoming: str, theirs: Local, remote: Remote, backing: Backing
     ) -> None:
         mine, was = step.local, step.synced.local if step.synced else None
         if step.synced and is_revived(remote, step.synced.remote):
@@ -695,7 +701,7 @@ class Steps:
         self._check.unmounted(step.path)
         if mine and step.synced and not has_changed(mine, was) and not is_half:
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
-                self._folder.replace(place, mine, incoming, theirs.content, is_last=is_last)
+                self._folder.replace(place, mine, incoming, theirs.content, backing=backing)
             await _make_durable(place)
             return self._agree(step, theirs, remote)
         if mine:
@@ -750,18 +756,18 @@ class Steps:
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
-        is_last = False
+        backing = NEEDLESS
         if step.do is Do.REMOVE_LOCAL and step.synced:
-            checks: list[Awaitable[bool | None]] = [self._following.check(step.path, step.synced.remote)]
-            checks += [self._following.can_give_back(step.path, step.synced.remote)] if step.local.size else []
-            is_last = False in await together(checks, 2)  # Side by side, they share their reads.
+            checks: list[Awaitable[Backing | None]] = [self._following.check(step.path, step.synced.remote)]
+            checks += [self._following.backing(step.path, step.synced.remote)] if step.local.size else []
+            backing = (await together(checks, 2))[-1] or NEEDLESS  # Side by side, they share their reads.
             await self._check.database_known(step.path)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
             databases.remove_spent_side_files(place)
-            self._folder.replace(place, step.local, is_last=is_last)
+            self._folder.replace(place, step.local, backing=backing)
         elif step.local.kind is Kind.DIRECTORY:
             for path in (child_of(step.path, name) for name in LITTER):
                 if is_litter(path, self._local.nodes.get(path)):

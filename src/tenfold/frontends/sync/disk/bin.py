@@ -53,8 +53,8 @@ class Bin:
         self._hours: set[str] = set()
         self._counted_at = -math.inf
 
-    def take(self, file: Path, path: str, *, was_replaced: bool) -> None:
-        """Moves the file in. Beyond the limits, a version that `was_replaced` takes the place of the one before it."""
+    def take(self, file: Path, path: str, *, was_replaced: bool) -> Path:
+        """Gives its new place. Beyond the limits, a version that `was_replaced` takes that of the one before it."""
         hour, size = time.strftime(_HOUR), file.lstat().st_size
         last = max(2, min(MOST_VERSIONS, MOST_VERSIONS_BYTES // max(1, size))) if was_replaced else 0
         files, size_bytes = self.contents.files + 1, self.contents.size_bytes + size
@@ -72,6 +72,13 @@ class Bin:
         self._hours.add(name)
         latest = dict.fromkeys([_shown(target, self.place), *self.contents.latest])
         self.contents = Binned(files, size_bytes, list(latest)[:NAMED])
+        return target
+
+    def erase(self, file: Path) -> None:
+        file.unlink()
+        with suppress(OSError):
+            os.removedirs(file.parent)
+        self._counted_at = -math.inf
 
     def tidy(self) -> None:
         """Erases what is old enough, and notices what the member has taken out."""

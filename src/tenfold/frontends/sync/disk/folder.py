@@ -25,6 +25,7 @@ from tenfold.frontends.sync.disk.bin import Bin
 from tenfold.frontends.sync.disk.content import ChangedError, stamp_of
 from tenfold.frontends.sync.disk.identities import Identities
 from tenfold.frontends.sync.disk.replaced import Replaced
+from tenfold.frontends.sync.disk.spares import LAST_COPY, Backing, Spares
 from tenfold.frontends.sync.disk.system import exchange, holding_off_writers, is_open, is_open_for_writing, rename_new
 from tenfold.frontends.sync.leaving_out.ignoring import HANDED_OVER, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError, Origin, check_not_bare
@@ -58,8 +59,9 @@ class Folder:
             stack.callback(self.record.close)
             self._incoming.mkdir(exist_ok=True)
             self.bin = Bin(top)
+            self.spares = Spares(self.own, self.record, self.bin)
             self.replaced = Replaced(
-                self.own / "replaced", self.record, self.bin, self.is_being_written, self.set_aside
+                self.own / "replaced", self.record, self.spares, self.is_being_written, self.set_aside
             )
             for unfinished in self._incoming.iterdir():
                 unfinished.unlink()
@@ -118,14 +120,15 @@ class Folder:
         self._rename(source, place)
 
     def replace(
-        self, place: str, seen: Local, incoming: str | None = None, digest: bytes = b"", *, is_last: bool = True
+        self, place: str, seen: Local, incoming: str | None = None, digest: bytes = b"", *, backing: Backing = LAST_COPY
     ) -> None:
         """Removes the file that was `seen`, and puts the `incoming` one with this digest in its place.
 
-        The old file goes to the bin if it `is_last`, which means that the grid cannot give it back.
+        What becomes of the old file depends on its `backing`.
         """
         self.check_free(place, seen)
-        kept = self.replaced.place_for(place, [seen.content, digest] if incoming else [seen.content], is_last=is_last)
+        digests = [seen.content, digest] if incoming else [seen.content]
+        kept = self.replaced.place_for(place, digests, is_last=backing.is_last, twin=backing.twin)
         if incoming:
             os.rename(incoming, kept)
             with self._watching_database(place) as is_opened:

@@ -1,6 +1,6 @@
 """Files that the folder has replaced or removed, kept until it is sure that no program wrote to them.
 
-A last copy then goes to the bin, and any other is deleted.
+A last copy then goes to the bin. One that the grid may yet lose becomes a spare copy, and any other is deleted.
 """
 
 import asyncio
@@ -17,8 +17,8 @@ from pathlib import Path
 import msgspec
 
 from tenfold.base import system
-from tenfold.frontends.sync.disk.bin import Bin
 from tenfold.frontends.sync.disk.content import digest_of, stamp_of
+from tenfold.frontends.sync.disk.spares import Spares, Twin
 from tenfold.frontends.sync.disk.system import make_durable, uptime_s
 from tenfold.frontends.sync.memory.record import Record
 
@@ -35,6 +35,7 @@ class _Note(msgspec.Struct, array_like=True):
     """Where it was, from the top of the folder."""
     spare: list[bytes]
     """The digests of contents that the grid has had. The file's name has them too, as a power cut may lose the note."""
+    twin: Twin | None = None
 
 
 class Replaced:
@@ -44,12 +45,12 @@ class Replaced:
         self,
         directory: Path,
         record: Record,
-        last_copies: Bin,
+        spares: Spares,
         is_being_written: Callable[[str], bool | None],
         rescue: Callable[[str, str], str],
     ) -> None:
         self._top, self._directory, self._record = directory.parent.parent, directory, record
-        self._bin, self._is_being_written, self._rescue = last_copies, is_being_written, rescue
+        self._spares, self._is_being_written, self._rescue = spares, is_being_written, rescue
         self._lingering: dict[str, float] = {}
         self._unchanged: dict[str, str] = {}
         """By name, the stamps with which those that may be open were seen to hold nothing new."""
@@ -59,10 +60,11 @@ class Replaced:
     def is_lingering(self) -> bool:
         return system.now() < max(self._lingering.values(), default=0)
 
-    def place_for(self, place: str, spare: list[bytes], *, is_last: bool = False) -> Path:
+    def place_for(self, place: str, spare: list[bytes], *, is_last: bool = False, twin: Twin | None = None) -> Path:
         """Where the file from `place` is to go. It can be deleted from there if it has one of these digests."""
         name = "-".join([os.urandom(8).hex(), *map(_short, spare)]) + _LAST * is_last
-        self._record.note(name, msgspec.msgpack.encode(_Note(os.fsencode(os.path.relpath(place, self._top)), spare)))
+        note = _Note(os.fsencode(os.path.relpath(place, self._top)), spare, twin)
+        self._record.note(name, msgspec.msgpack.encode(note))
         self._lingering[name] = system.now() + LINGER_S
         return self._directory / name
 
@@ -110,6 +112,8 @@ class Replaced:
             return ""
         elif kept.name.endswith(_LAST):
             self._put_in_bin(kept, was)
+        elif was.twin:
+            self._spares.hide(kept, was.place, was.twin)
         else:
             kept.unlink()
         self._record.note(kept.name, None)
@@ -118,7 +122,7 @@ class Replaced:
         return rescued
 
     def _put_in_bin(self, file: Path, was: _Note) -> None:
-        self._bin.take(file, os.fsdecode(was.place), was_replaced=len(was.spare) > 1)
+        self._spares.put_in_bin(file, was.place, was.twin, was_replaced=len(was.spare) > 1)
 
     async def _copy_to_bin(self, kept: Path, was: _Note) -> None:
         """One that may be open stays here for weeks, where the member would not find it."""
@@ -129,7 +133,7 @@ class Replaced:
             self._put_in_bin(copy, was)
         finally:
             copy.unlink(missing_ok=True)
-        self._record.note(name := kept.name.removesuffix(_LAST), msgspec.msgpack.encode(was))
+        self._record.note(name := kept.name.removesuffix(_LAST), msgspec.msgpack.encode(_Note(was.place, was.spare)))
         kept.rename(kept.with_name(name))
         self._record.note(kept.name, None)
         self._lingering.pop(kept.name, None)
