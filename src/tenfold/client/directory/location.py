@@ -378,17 +378,22 @@ class Location:
                 return await lasting_cap(self.grid, now) or now.cap
         return None
 
-    async def directory_after(self, old: Cap) -> Cap | None:
-        """The same for a program that keeps a directory's cap, however often that has moved since."""
+    async def anchor(self, cap: Cap) -> Entry:
+        """For a program that keeps this directory's cap: a nameless entry by which `directory_after` knows it."""
+        return Entry.for_cap("", cap).but(ids=(await self.row()).ids)
 
-        async def heir(entry: Entry) -> Cap | None:
-            if not ((cap := entry.cap) and cap.directory and cap != old):
+    async def directory_after(self, old: Entry) -> Entry | None:
+        """The `anchor` of the directory here, if that one has moved to fresh keys, however often, and become this."""
+
+        async def heir(row: Entry) -> Entry | None:
+            if not ((cap := row.cap) and cap.directory and old.cap and cap.index != old.cap.index):
                 return None
             section = Header.parse((await self.grid.file(cap).stat()).header).section(Tag.ANCESTORS)
-            return cap if ancestry.descends(section, cap, old.index) else None
+            is_heir = row.file_id == old.file_id or ancestry.descends(section, cap, old.cap.index)
+            return Entry.for_cap("", cap).but(ids=row.ids) if is_heir else None
 
         with suppress(NotFoundError, PathError):
-            return await self.using(heir)
+            return await by_name(self.row, heir)
         return None
 
     async def has_fresh_keys(self) -> bool:

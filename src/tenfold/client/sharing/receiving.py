@@ -168,7 +168,8 @@ class Receiving:
                 if old and old.grant == tag:
                     return
                 if old and (old.grant in ended or (old.cap == cap and not (old.grant or old.token or old.own_use))):
-                    return await rows.set(name, old.leading_to(cap).but(grant=tag))
+                    ids = old.ids if old.cap == cap else ()  # Another share may be of another directory.
+                    return await rows.set(name, old.leading_to(cap).but(grant=tag, ids=ids))
                 if not old and name != HOME:
                     return await rows.set(name, Entry.for_cap(name, cap).but(grant=tag))
 

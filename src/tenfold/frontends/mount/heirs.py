@@ -39,8 +39,8 @@ class Heirs:
             with suppress(NotFoundError, PathError):
                 if (entry := await self._named(folder)) and folder.entry is old:
                     self.take(folder, entry)
-        elif (cap := await self._place.directory_after(folder.cap)) and folder.entry is old:
-            folder.move_to(Entry.for_cap("", cap))
+        elif (top := await self._place.directory_after(old)) and folder.entry is old:
+            folder.move_to(top)
         return folder.cap != old.cap
 
     def take(self, node: Node | None, entry: Entry) -> None:

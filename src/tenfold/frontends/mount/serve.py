@@ -36,6 +36,7 @@ async def serve(
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # Each unsaved file takes one.
     nodes = Nodes(grid, cap, place, stat_age_s)
+    nodes.root.entry = await place.anchor(cap)
     with fusermount.mounted(mountpoint, read_only=not nodes.root.writable) as descriptor:
         channel = Channel(descriptor)
         operations = Operations(nodes, channel)

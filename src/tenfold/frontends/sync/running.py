@@ -58,7 +58,7 @@ async def sync_once(
     trail = await _locate_unless_known(place, top, grid.folder)
     with _opened(top, grid) as folder:
         trail = trail or await _locate(place)
-        await _bind(folder, grid, trail[-1])
+        await _bind(folder, place, trail[-1])
         _note(top, choose)
         return await Engine(grid, place, trail, folder, on_progress).once()
 
@@ -89,7 +89,7 @@ async def sync(
                     write_status(top, Status(waiting={TOP: CHECKING}))
                 is_bound = "directory" in folder.record.notes
                 trail = trail or await _locate_patiently(place if is_bound else chosen, folder, grid.folder)
-                await _bind(folder, grid, trail[-1])
+                await _bind(folder, place, trail[-1])
                 on_ready()
                 has_run, is_damaged = True, False
                 engine = Engine(grid, place, trail, folder, on_progress)
@@ -163,7 +163,7 @@ async def _locate_unless_known(place: GridPath, top: Path, home: Path | None) ->
     return None if home and mark_of(top, home).exists() else await _locate(place)
 
 
-async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
+async def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
     """A slip in the command must not pour a private folder into a shared directory, nor must one that takes the path.
 
     Only the copy that `tenfold unshare` made is the same directory. The record holds for it too.
@@ -171,8 +171,9 @@ async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
     record = folder.record
     index = record.notes.get("directory", b"") if record.synced else folder.origin.directory or cap.index
     is_another = index != cap.index
-    if is_another:
-        header = await grid.file(cap).own_header()
+    file_id = (await place.anchor(cap)).file_id if is_another or not record.synced else record.file_id(index.hex())
+    if is_another := is_another and file_id != record.file_id(index.hex()):
+        header = await place.grid.file(cap).own_header()
         is_another = not ancestry.descends(header.section(Tag.ANCESTORS), cap, index)
     if is_another and read_choices(folder.top).added_to == cap.index.hex():
         record.move(TOP, None)
@@ -181,6 +182,7 @@ async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
             f"{folder.top} is synced with another directory. To merge it with this one, delete {record.path} first"
         )
     folder.origin.bind(cap.index, is_new_folder=is_another)
+    record.note_file_ids({cap.index.hex(): file_id})
     record.note("directory", cap.index)
 
 

@@ -26,8 +26,17 @@ class Lookup:
 
     def __init__(self, grid: Grid, root: Cap, place: GridPath) -> None:
         self._grid = grid
-        self.root, self._place = root, place
+        self._top, self._place = Entry.for_cap("", root), place
         self._caps: dict[Names, Cap] = {}
+
+    @property
+    def root(self) -> Cap:
+        assert self._top.cap
+        return self._top.cap
+
+    async def anchor(self) -> None:
+        """From now on the root is followed through any number of moves to fresh keys."""
+        self._top = await self._place.anchor(self.root)
 
     async def trail(self, names: Names) -> list[Entry]:
         """The entries from the root on, as far as they exist."""
@@ -38,7 +47,7 @@ class Lookup:
         except NotDirectoryError:
             return await self.trail(names[:-1])
         except DeletedError:  # Someone may have been removed from the share.
-            self.root = await self._place.directory_after(root) or self.root
+            self._top = await self._place.directory_after(self._top) or self._top
             if self.root == root:
                 raise
             return await self.trail(names)

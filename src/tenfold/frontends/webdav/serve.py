@@ -92,10 +92,11 @@ def _application(grid: Grid, cap: Cap, password: str, place: GridPath | None = N
     _dir_browser.ASSET_SHARE = wsgidav_app.ASSET_SHARE = _ASSETS
     schemes = {"accept_basic": True, "accept_digest": False, "default_to_digest": False}
     extras = ("davmount", "ms_sharepoint_support", "libre_office_support", "response_trailer")
+    grid.thread.run((provider := Provider(grid, cap, place)).lookup.anchor)
     return WsgiDAVApp(
         {
             PASSWORD: password,
-            "provider_mapping": {"/": Provider(grid, cap, place)},
+            "provider_mapping": {"/": provider},
             "middleware_stack": [ErrorPrinter, HTTPAuthenticator, _Pages, RequestResolver],
             "http_authenticator": {"domain_controller": Password, **schemes},
             "dir_browser": dict.fromkeys(extras, False),

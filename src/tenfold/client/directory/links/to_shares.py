@@ -28,7 +28,7 @@ async def led_on(aliases: Aliases, root: str, above: Sequence[Entry], link: Entr
         if alias.cap and alias.cap != link.cap and mark_for(alias) == link.grant:
             top = await aliases.entry(root)
             if is_top(top) and not top.is_shared and not any(entry.may_be_known for entry in above[1:]):
-                followed = link.leading_to(alias.cap)
+                followed = link.leading_to(alias.cap).but(ids=alias.ids)
                 await replace_unless_changed(Directory(aliases.directory.session, above[-1].write_cap), link, followed)
                 return followed
     return link

@@ -78,6 +78,8 @@ class GridTree:
         self.top, self.synced, self.attempted = top, synced, attempted
         self.differing: Callable[[], Iterable[str]] = synced.keys
         """Gives at least the paths at which the record is unlike this tree."""
+        self.file_id: Callable[[str], str] = lambda identity: mark_of(bytes.fromhex(identity))
+        """See `Record.file_id`."""
         # What has been read, by identity:
         self.listings: dict[str, Listed] = {}
         self.stats: dict[str, Stat] = {}
@@ -88,6 +90,8 @@ class GridTree:
         self.rules = Rules()
         self.off: Mapping[str, str] = {}
         """The directories with these paths, or these identities, are not entered."""
+        self.off_ids: dict[str, str] = {}
+        """By identity, the `Entry.file_id` of those that have had fresh keys."""
         self.side_files: set[tuple[str, Cap | None]] = set()
         # What follows from those:
         self.nodes = Tree[Remote](on_change=self._index)
@@ -118,20 +122,33 @@ class GridTree:
         """Whether someone may have been given a cap of this directory, or of one of its files."""
         return path in self.directories and (self._has_marks(path) or is_within(path, self.links))
 
+    def file_ids(self, paths: Iterable[str]) -> dict[str, str]:
+        """For `Record.note_file_ids`."""
+        entries = filter(None, map(self.entries.get, paths))
+        return self.off_ids | {identity_of(one.cap): one.file_id for one in entries if one.ids and one.cap}
+
+    def off_identity(self, old: str) -> str:
+        """The one that a directory which is not entered has now."""
+        heirs = (new for new, file_id in self.off_ids.items() if old and file_id == self.file_id(old))
+        return next(filter(self.paths_of, heirs), old)
+
     def fresh_identities(self, paths: Collection[str]) -> dict[str, str]:
         """For those of the record's paths whose files have moved to fresh keys, wherever they are now."""
         heirs: dict[str, str] = {}
         for entry in filter(None, map(self.entries.get, paths)):
-            if entry.cap and entry.counted and (first := entry.file_id) != entry.mark:
+            if entry.ids and entry.cap and entry.counted and (first := entry.file_id) != entry.mark:
                 heirs |= dict.fromkeys([*takewhile(first.__ne__, entry.was), first], identity_of(entry.cap))
         recorded = {at: self.synced[at].remote for at in paths if heirs and at in self.synced}
         gone = {at: was.identity for at, was in recorded.items() if not (was.is_link or self.paths_of(was.identity))}
-        return {at: new for at, old in gone.items() if (new := heirs.get(mark_of(bytes.fromhex(old))))}
+        found = {at: heirs.get(self.file_id(old)) or heirs.get(mark_of(bytes.fromhex(old))) for at, old in gone.items()}
+        return {at: new for at, new in found.items() if new}
 
     def is_heir(self, path: str, identity: str) -> bool:
-        """Whether `unshare` has made this directory from the one with that identity."""
+        """Whether `unshare` has made this directory from the one with that identity. The top is bound only if so."""
         if not ((entry := self.directories.get(path)) and entry.cap):
             return False
+        if identity and identity != identity_of(entry.cap) and (path == TOP or entry.file_id == self.file_id(identity)):
+            return True
         section = self.ancestors.get(identity_of(entry.cap))
         return bool(section and ancestry.descends(section, entry.cap, bytes.fromhex(identity)))
 
@@ -139,7 +156,9 @@ class GridTree:
         """The same for a link, which may also be one to a file that is shared by name."""
         entry = self.entries.get(path)
         if entry and entry.grant and entry.kind is Kind.FILE:
-            return mark_of(bytes.fromhex(identity)) in entry.was
+            return mark_of(bytes.fromhex(identity)) in entry.was or entry.mark != entry.file_id == self.file_id(
+                identity
+            )
         return self.is_heir(path, identity)
 
     @property
@@ -319,6 +338,12 @@ class _Building:
         if path == TOP:
             return None
         is_off = is_directory and (path in tree.off or identity in tree.off.values())
+        if (
+            is_directory
+            and entry.ids
+            and (is_off or entry.file_id in map(tree.file_id, filter(None, tree.off.values())))
+        ):
+            is_off, tree.off_ids[identity] = True, entry.file_id
         if is_off or (path, entry.cap) in tree.side_files or tree.rules.leaves_out(path, is_directory):
             return Remote(entry.kind, identity=identity, skip=LEFT_OUT)
         if fault := system.fault_in_name(entry.name):

@@ -10,7 +10,7 @@ import os
 import sqlite3
 import sys
 import zlib
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -18,7 +18,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import astuple, replace
 
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Kind, mark_of
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.frontends.sync.memory import legacy
 from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, Tree, is_unknown, is_within
@@ -39,11 +39,13 @@ CREATE TABLE IF NOT EXISTS past (content BLOB UNIQUE);
 DELETE FROM past WHERE rowid <= (SELECT max(rowid) FROM past) - {MOST_PAST};
 CREATE TABLE IF NOT EXISTS unknown_past (path TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unsettled (path TEXT PRIMARY KEY, is_changed INTEGER) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS file_ids (identity TEXT PRIMARY KEY, file_id TEXT) WITHOUT ROWID;
 PRAGMA user_version = {FORMAT};
 """
 _ALL_COLUMNS = """
 SELECT synced.path, node, attempts.path, attempt, key, value, times.path, times, content, unknown_past.path,
-unsettled.path, is_changed FROM synced, attempts, notes, times, past, unknown_past, unsettled LIMIT 0
+unsettled.path, is_changed, identity, file_id FROM synced, attempts, notes, times, past, unknown_past, unsettled,
+file_ids LIMIT 0
 """
 """It fails if damage has changed a table, which no later statement must be the first to find."""
 _KINDS = {kind.value: kind for kind in Kind}
@@ -162,6 +164,7 @@ class Record:
             """See `bookmark.py`."""
             self.times = {sys.intern(path): _decode_times(raw) for path, raw in self._run("SELECT * FROM times")}
             self.notes: dict[str, bytes] = dict(self._run("SELECT * FROM notes"))
+            self._file_ids: dict[str, str] = dict(self._run("SELECT * FROM file_ids"))
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
                 self.attempts.setdefault(path, []).append(_decode_attempt(raw))
@@ -195,6 +198,28 @@ class Record:
         """
         ended = (path for path, node in nodes.items() if not (node and is_unknown(node.local.content)))
         self._write(nodes, {path: [] for path in ended if path in self.attempts})
+
+    def file_id(self, identity: str) -> str:
+        """The `Entry.file_id` of what had that identity."""
+        return self._file_ids.get(identity) or mark_of(bytes.fromhex(identity))
+
+    def note_file_ids(self, file_ids: Mapping[str, str]) -> None:
+        """By identity, for what has had fresh keys. So it is known again after any number of further ones."""
+        if new := {identity: one for identity, one in file_ids.items() if one != self.file_id(identity)}:
+            with self._explaining(), self._connection:
+                self._run("BEGIN")
+                self._connection.executemany("REPLACE INTO file_ids VALUES (?, ?)", new.items())
+            self._file_ids |= new
+
+    def forget_file_ids(self, but: Iterable[str]) -> None:
+        """Those of synced paths stay too."""
+        if not self._file_ids:
+            return
+        if unused := self._file_ids.keys() - {*but, *(was.remote.identity for was in self.synced.values())}:
+            with self._explaining(), self._connection:
+                self._run("BEGIN")
+                self._connection.executemany("DELETE FROM file_ids WHERE identity = ?", zip(unused))
+            _update(self._file_ids, dict.fromkeys(unused))
 
     def rekey(self, identities: Mapping[str, str]) -> None:
         """By path. They are the same files, so their attempts stand."""
