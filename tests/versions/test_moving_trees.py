@@ -1,5 +1,6 @@
 """What is to be erased is found although it is moved within the tree during the search."""
 
+import itertools
 from contextlib import contextmanager
 from unittest import mock
 
@@ -37,6 +38,24 @@ async def test_a_search_of_a_tree_that_keeps_changing_fails_until_the_tree_is_st
         await getattr(top, job)()
     assert isinstance(raised.value, OutcomeUnknownError) == (job != "cap")
     await getattr(top, job)()
+
+
+@pytest.mark.parametrize("job", ["forget_history", "empty_trash", "cap"])
+@on_device()
+async def test_a_search_ends_although_names_keep_changing_within_a_directory(world, grid, job):
+    async def items_at(walk, place):
+        if place.names == ("a",):
+            await (top / "a/journal").create(b"as SQLite does")
+            await (top / "a/journal").remove(final=True)
+            await (top / "a/tmp").create(b"as git does")
+            await (top / f"a/object-{next(numbers)}").link(top / "a/tmp")
+            await (top / "a/tmp").rename(top / f"a/saved-{next(numbers)}")
+        return await read(walk, place)
+
+    top, read, numbers = await tree(grid, "top/a/f") / "top", Walk.items_at, itertools.count()
+    with mock.patch.object(Walk, "items_at", items_at):
+        await getattr(top, job)()
+    assert next(numbers) >= 4
 
 
 @pytest.mark.parametrize("moves", [1, 2])

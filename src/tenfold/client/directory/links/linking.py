@@ -19,7 +19,7 @@ from tenfold.client.directory.entry import Entry, Kind, Move, Role
 from tenfold.client.directory.errors import BeingUnsharedError, EntryExistsError, NoSuchEntryError, preparing
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.moves import tickets
-from tenfold.client.directory.moves.moving import Change, as_open, carry_out
+from tenfold.client.directory.moves.moving import Change, as_open, carry_out, note_passage
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.renames.pointers import CalledOffError, lasting_cap
@@ -75,6 +75,8 @@ async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: s
 
     async def arrive(change: Change, entry: Entry, move: Move, rows: Rows) -> None:
         await rows.check(entry, replace=False)
+        if destination.cap != source.cap:
+            note_passage(rows)
         await change.mark(destination, rows, entry, move)
 
     async def confirm(seen: Entry, rows: Rows) -> None:

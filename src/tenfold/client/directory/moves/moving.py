@@ -64,6 +64,7 @@ from tenfold.errors import (
     TenfoldError,
 )
 from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.sections import Tag
 from tenfold.format.verdict import Ticket, Verdict
 
 ATTEMPTS = 3
@@ -235,6 +236,7 @@ async def move(
             raise legacy_renames.Unfinished(entry)
         if not ticket:
             await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
+        note_passage(rows)
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
         if entry.counted and (terms.leaves_trash or rows.is_in_trash):  # Caps reach into a removed tree.
@@ -243,6 +245,7 @@ async def move(
 
     async def arrive(change: Change, entry: Entry, ticket: Ticket, rows: Rows) -> Plan | None:
         nonlocal moved
+        note_passage(rows)
         is_repeat = legacy_moves.is_other_end(old := await rows.get(new_name), entry)
         if not is_repeat:
             old = await rows.check(entry, replace=terms.replace)
@@ -286,6 +289,11 @@ async def move(
     if session.hints.is_automatic and (cap := moved[0].cap):  # A folder may know it from before an edit elsewhere.
         session.hints.note_saved(cap)
     return moved
+
+
+def note_passage(rows: Rows) -> None:
+    """Tells a walk that a name may pass between this directory and another. See `Walk.despite_moves`."""
+    rows.draft.sections[Tag.MOVES] = rows.session.peers.host.random.randbytes(8)
 
 
 def as_open(entry: Entry) -> Entry:

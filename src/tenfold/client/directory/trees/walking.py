@@ -20,6 +20,7 @@ from tenfold.client.directory.trash.filing import file_and_drop
 from tenfold.client.directory.trash.missing_trash import check_never_made
 from tenfold.client.directory.trash.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
 from tenfold.client.directory.trees.items import Edge, Item, Place
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import (
     BygoneError,
     ConflictError,
@@ -30,6 +31,8 @@ from tenfold.errors import (
     UnvouchedError,
 )
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 _FURTHER_WALKS = 3
 
@@ -85,6 +88,8 @@ class Walk:
         """The hidden rows that are no items."""
         self.versions: dict[Cap, str] = {}
         """Of each directory and trash, as it was read."""
+        self._moves: dict[Cap, object] = {}
+        """For each directory that has had a part in one, something that changes with every move in or out."""
         self.outage: UnavailableError | None = None
         """Why something was skipped that a later walk may be able to read."""
         self.no_trace: NoTraceError | None = None
@@ -144,17 +149,20 @@ class Walk:
         return self
 
     async def despite_moves(self, top: WriteCap) -> "Walk":
-        """A walk misses what is moved from ahead of it to behind it. So this goes on until two agree, and adds that."""
+        """A walk misses what is moved from ahead of it to behind it. So this walks again, and adds that.
+
+        It goes on until two walks show no move between directories. Other changes of names hide nothing.
+        """
         last = await self.through([Place.of(top)])
         for _ in range(_FURTHER_WALKS):
             again = await Walk(self._session, links=self._links, skipping=self._skipping).through([Place.of(top)])
-            if again.versions == last.versions:
-                return self
             known = {(item.entry.cap, item.entry.counted) for item in self.items}
             missed = [item for item in again.items if (item.entry.cap, item.entry.counted) not in known]
             for item in missed:
                 self.places.setdefault(item.place.trash, []).append(item)
             await self.into(missed)
+            if again._moves == last._moves:
+                return self
             last = again
         self._is_unsettled = True
         return self
@@ -172,7 +180,10 @@ class Walk:
         items: list[Item] = []
         unfiled: list[Item] = []
         if directory := place.directory:
+            file = self._session.file(directory)
             self.versions[directory], entries, hidden = await listing(self._session, directory, place=place)
+            if moves := _moves_in(file.last_seen, self.versions[directory]):
+                self._moves[directory] = moves
             self.hidden += [Edge(directory, row) for row in hidden if not is_bound_for_trash(row)]
             items = [Item(place, directory, entry, entry.name) for entry in entries]
             rows = list(filter(is_bound_for_trash, hidden))
@@ -225,6 +236,14 @@ async def check_none_missing(session: Session, directory: WriteCap) -> Walk:
 def unfiled_item(place: Place, row: Entry) -> Item | None:
     assert place.directory
     return _item(place, place.trash, entry_for(row, place.directory), row)
+
+
+def _moves_in(seen: Stat | None, listed: str) -> object:
+    """A listing has no version while a move is open, or if its directory is gone, as it is after fresh keys."""
+    if not (seen and seen.header and listed in ("", seen.version)):
+        return (listed,)
+    last = Header.parse(seen.header).section(Tag.MOVES)
+    return last if listed else (last, "undecided")
 
 
 def _item(place: Place, trash: WriteCap, entry: Entry, row: Entry | None = None) -> Item | None:
