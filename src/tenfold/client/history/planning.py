@@ -6,6 +6,7 @@ every old version can be fetched.
 - One old file matches one present file. What matches nothing goes to the trash, or is made anew.
 - Old content goes only under keys that opened it then, fresh keys, or those of an editor's later file whose cap was
   never given out, and which has come from no shared directory.
+- No link that leads out of a tree takes saves again once that tree has fresh keys.
 - The directories that lead to the path are used as they stand, or made anew. A newer one that is shared is refused.
 - While an old directory cannot be read, nothing that existed then goes to the trash, unless its name is needed.
 - A database's logs come back only if it and they are all of that very time (see `directory/databases.py`).
@@ -48,6 +49,10 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 
 AT_ONCE = 8
+_WAS_A_LINK = "it was then a link out of the tree, whose caps have been taken back since, so what has the name stays"
+_ONLY_READS = (
+    "as a link that only reads, since the tree's caps have been taken back; 'tenfold ln' makes one that writes"
+)
 Saved = tuple[str, int, int]
 """An entry's mark, with its file's size and time of saving."""
 
@@ -103,6 +108,10 @@ class Old:
     """For a link to something of the old tree that has new caps."""
     enters_share: bool = False
     leaves_share: bool = False
+    has_fresh_keys: bool = False
+    """Its match is a copy of it."""
+    is_weakened: bool = False
+    """It is a link that comes back only for reading."""
     shrinks: bool = False
     is_log: bool = False
     logs_change: bool = False
@@ -175,6 +184,7 @@ class Plan:
         self._leave_unshared()
         if any(old.problem and old.entry.kind is Kind.DIRECTORY for _, old in self.top.under()):
             await each(list(self.added()), self._spare_if_older, AT_ONCE)
+        self._close_old_links()
         self._note_shares()
         contents = {old: old.revision for _, old in self.top.under() if old.revision}
         await each(contents, self._check, AT_ONCE)
@@ -432,6 +442,32 @@ class Plan:
             if not spots.isdisjoint(map(spot_of, self.walk.under(item) or [item])):
                 self._spare(parent, item, "it seems to have been unshared since, so it stays where it is")
 
+    def _close_old_links(self) -> None:
+        """Whoever has lost their keys since may have those of what a link led to. So it must take no saves again.
+
+        A copy that has its name stays. Otherwise it comes back only for reading, as one in a trash does.
+        """
+        top = self.top
+        rekeyed = {top} if top.cap != top.entry.cap and (top.cap or top.entry.is_shared) else set()
+        for parent, old in top.under():
+            if parent in rekeyed or old.has_fresh_keys or (old.entry.is_shared and not old.match):
+                rekeyed.add(old)
+        chosen_in = {old.cap for old in rekeyed}  # A link that is still in one of these was kept by choice.
+        for parent, old in top.under():
+            is_chosen = old.match and old.match.place.directory in chosen_in
+            if parent in rekeyed and not (is_chosen or old.leads_to) and self._leads_out(old):
+                self._unmatch(old)
+                self._close_link(old, self._items.get((parent.cap, fold(old.entry.name))))
+
+    def _close_link(self, link: Old, here: Item | None) -> None:
+        link.entry = link.entry.but(cap=link.entry.write_cap.read_cap())
+        is_free = here and here.entry.kind is link.entry.kind and spot_of(here) not in self.matched
+        if here and is_free and (here.entry.counted or here.entry.cap == link.entry.cap):
+            link.entry, link.is_placed, link.problem = here.entry, True, _WAS_A_LINK * here.entry.counted
+            self.take(link, here)
+        else:
+            link.is_weakened = True
+
     def _leads_out(self, link: Old) -> bool:
         if link.only or link.entry.counted or not isinstance(link.entry.cap, WriteCap):
             return False
@@ -455,6 +491,7 @@ class Plan:
 
     def take(self, old: Old, item: Item) -> None:
         old.match, old.cap, self.matched[spot_of(item)] = item, item.entry.cap, old
+        old.has_fresh_keys = item.entry.cap != old.entry.cap and item.entry.comes_of(old.entry)
         self.taken.add(spot_of(item))
 
     async def _check(self, old: Old) -> None:
@@ -493,7 +530,7 @@ class Plan:
             if old.problem:
                 yield Change(Action.SKIP, path, old.problem)
             elif not item:
-                yield Change(Action.CREATE, path)
+                yield Change(Action.CREATE, path, _ONLY_READS if old.is_weakened else "")
             elif old.revision:
                 yield Change(Action.REVERT, path, f"to {show_time(old.revision.time_us)}")
             if item and item.entry.mode != old.entry.mode:
