@@ -33,11 +33,11 @@ class Table:
         return max((self.rights[name, place] for place in places), default=NONE)
 
     def is_refused(self, name, place, right):
-        """A right cannot be taken away while a directory above gives it."""
+        """Nobody is said to have less than a directory above gives them."""
         had = self.rights.get((name, place), NONE)
         is_inside = any(self.rights[key] for key in self.rights if key[0] == name and lies_in(key[1], place))
         is_above = self.of(name, place, besides=place) > right
-        return (is_above and (had > right or not right)) or (not (right or had) and is_inside)
+        return is_above or (not (right or had) and is_inside)
 
     def set(self, name, place, right):
         """Whoever loses a right loses it all the way down."""

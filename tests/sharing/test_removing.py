@@ -181,7 +181,7 @@ async def test_forgetting_someone_ends_their_code_and_a_new_one_takes_their_alia
     for place in "home:solo", "home:team/sub":
         await olga.share(place, bob, write=True)
     await bob.keep_keys()
-    assert await olga(lambda grid: grid.shares.forget("Bob")) == []
+    await olga(lambda grid: grid.shares.forget("Bob"))
     assert not await bob.opened_by_kept_keys()
     assert isinstance(await outcome(bob.read("team:sub/ledger")), NotSharedError)
     assert isinstance(await outcome(bob(lambda grid: grid.shares.accept(bob.code))), RefusedError)
@@ -218,6 +218,19 @@ async def test_aliases_replace_nothing_and_stay_removed(world):
     assert "a-b" not in await ann.another_device().aliases()
     await ann(lambda grid: grid.shares.accept(ann.code))
     assert await ann.read("a-b:x") == "a: b/x\n"
+
+
+@pytest.mark.parametrize("was_removed", [False, True])
+@simulated()
+async def test_a_share_that_is_given_again_arrives_although_its_alias_was_removed(world, was_removed):
+    olga, ann, bob = await office(world)
+    if was_removed:
+        await olga.remove("home:team", bob)
+    for other in ann, bob:
+        await other(lambda grid: grid.aliases.remove("team"))
+    await olga.share("home:team", bob, write=True)
+    assert await bob.read("team:ledger") == "team/ledger\n"
+    assert not await ann.aliases()
 
 
 @simulated()

@@ -9,7 +9,6 @@ from tenfold.cli.places import on_grid, shown
 from tenfold.client.api.grid import Grid
 from tenfold.client.history.former_keys import warn_of_erased
 from tenfold.client.sharing.shares import Given, Received
-from tenfold.errors import RefusedError
 
 _PATH = "alias:sub/name, or the alias of a directory of your own"
 
@@ -72,11 +71,7 @@ async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _forget(grid: Grid, arguments: argparse.Namespace) -> None:
-    if left := await grid.shares.forget(arguments.name, links=arguments.links):
-        raise RefusedError(
-            f"the code has ended, but their caps still open what was {', '.join(map(repr, left))}; empty the trash that"
-            " has it, or unshare it where it lives"
-        )
+    await grid.shares.forget(arguments.name, links=arguments.links)
     print(f"{shown(arguments.name)} has none of your shares, and their code has ended.")
 
 

@@ -174,7 +174,7 @@ async def take_caps_back(home: Path) -> dict[str, str]:
                     progress.add((await _links_out(grid, entry.name)).values())
                     write_record(notes, progress)
                     for _ in range(1 + bool(entry.next_cap)):  # The first run only finishes what the thief has seen.
-                        await grid.path(f"{entry.name}:").unshare(links="keep")
+                        await grid.path(f"{entry.name}:").unshare(links="keep", is_stolen=True)
                     progress.add((await _links_out(grid, entry.name)).values())  # The thief may have added one.
                     await weaken_removed(grid, top := (await grid.aliases.get(entry.name)).write_cap())
                     progress.fresh += indexes_inside(top, await Walk(grid).through([Place.of(top)]))

@@ -196,14 +196,15 @@ class Location:
     async def at_home(self) -> Self | None:
         """The path by which it lives, through no link and no inner alias. None if a link leads out of the member's.
 
-        Only this path shows all that is above it, and so who can reach it.
+        Only this path shows all that is above it, and so who can reach it. A root that lies in none of the member's
+        trees stays as it is.
         """
-        trail, aliases = await self.trail(), self.grid.aliases
-        if depth := max((at for at, entry in enumerate(trail) if entry.cap and not entry.counted), default=0):
-            above = await aliases.trail_to(self._cap_of(trail[depth]))
-        else:
-            above = await aliases.own_trail(self.root) if isinstance(self.root, str) else []
-        if not above:
+        trail = await self.trail()
+        depth = max((at for at, entry in enumerate(trail) if entry.cap and not entry.counted), default=0)
+        start = trail[depth] if depth else await self._first(0).row()
+        if start.grant:
+            return None if depth else self
+        if not (above := await self.grid.aliases.trail_to(self._cap_of(start))):
             return None if depth else self
         return type(self)(self.grid, above[0].name, (*(entry.name for entry in above[1:]), *self.names[depth:]))
 

@@ -8,6 +8,7 @@ themselves.
 |---|---|
 | `records.py` | The three kinds of files, which docs/format.md specifies |
 | `rules.py` | What each command does to the list of people, and what follows for the grants. Pure |
+| `reach.py` | Who can reach a place, and where a share lives |
 | `giving.py` | The owner's steps, and why they can be cut off anywhere |
 | `receiving.py` | Accepting a code, and keeping aliases up to date |
 | `reviving.py`, `after_theft.py` | What becomes of the lists and grants after lost disks, and after a theft |

@@ -11,8 +11,9 @@ Each step can be repeated, and until step 3 a repeat does all of them. A fresh k
 may be in the grant of someone who has since been removed, so that file moves twice: see `unshare/unsharing.py`.
 """
 
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+import logging
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from tenfold.client.api.change_logs import provide_log
@@ -22,16 +23,16 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import BeingUnsharedError, PathError, finishing, preparing
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath, Paths
-from tenfold.client.directory.trees.nesting import way_down
 from tenfold.client.directory.unshare.outward_links import Choice
 from tenfold.client.sharing import rules
-from tenfold.client.sharing.receiving import living_cap
+from tenfold.client.sharing.reach import Found, How, Way, find, has_ended, ways_to
 from tenfold.client.sharing.records import ID_BYTES, Access, Grant, People, Person, Record, Share, code_for, people_of
 from tenfold.errors import BadInputError, ConflictError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.deed import owner_of
 
-_ATTEMPTS = 4
+log = logging.getLogger(__name__)
 
 
 class Giving:
@@ -50,18 +51,21 @@ class Giving:
                     shares := [Share(random.randbytes(ID_BYTES).hex(), path.name or str(path.root), str(cap))]
                 )
             for share in [share for share in shares if name in share.people] or shares[:1]:
+                if share.people.get(name) in (None, access):  # They may have removed its alias, and get it back.
+                    share.since[name] = book.serial
                 rules.set_access(book, share, name, access)
                 share.path = str(path)
 
         path, random = await self.home_of(path), self._grid.peers.host.random
-        book, trail = await self.book.read(), await path.trail()
-        name, entry = known_name(book, name), trail[-1]
-        shares = rules.shares_of(book, entry.caps)
-        if access == "read":
-            _check_not_above(book, trail, name, access, path)
-        ended = [
-            (one.id, one.cap, one.next) for one in book.shares if name in one.people and await self._has_ended(one)
-        ]
+        book, entry = await self.book.read(), await path.entry()
+        name, shares = known_name(book, name), rules.shares_of(book, entry.caps)
+        if not shares:
+            await self._check_own(path)
+        theirs = [share for share in book.shares if rules.lists(share, name)]
+        if access == "read" and theirs:
+            will_move = any(name in share.stale or share.people.get(name) == "write" for share in shares)
+            _check_no_more(await ways_to(path, book), name, access, path, will_move=will_move)
+        ended = [(one.id, one.cap, one.next) for one in theirs if await has_ended(self._grid, one)]
         had_it = any(not rules.exceeds(access, share.people.get(name)) for share in shares)
         cap = await path.cap_for_people(force=force or had_it, for_writers=access == "write")
         await self._provide_log(cap)
@@ -84,40 +88,68 @@ class Giving:
 
     async def remove(self, path: GridPath, name: str, links: Choice | None) -> bool:
         """False if they had no right there, and no removal was left to finish."""
+        path, book = await self.home_of(path), await self.book.read()
+        name, row = person_named(book, name), await path.row()
+        will_move = _is_to_move(book, row, name)
+        ways = await ways_to(path, book, inside=not will_move)
+        _check_no_more(ways, name, None, path, will_move=will_move)
+        if will_move:
+            await self._take_back(path, name, links)
+            return True
+        for way in ways:
+            if way.how is How.INSIDE and way.gives_more(name, None):
+                inner = "/".join(way.path.names[len(path.names) :])
+                raise PathError(f"{name} does not have {path}, but has {inner!r} in it; remove them from that")
+        for way in ways:
+            if not way.share:
+                log.warning("whoever has a cap of %s, which was handed out as it is, still reaches it", way.path)
+        await self.publish(book, [name])
+        return False
 
-        def remove(book: People) -> None:
-            for share in rules.shares_of(book, trail[-1].caps):
-                rules.set_access(book, share, name, None)
-
-        path = await self.home_of(path)
-        book, trail = await self.book.read(), await path.trail()
-        name = person_named(book, name)
-        _check_not_above(book, trail, name, None, path)
-        is_listed = any(name in (*one.people, *one.stale) for one in rules.shares_of(book, trail[-1].caps))
-        if not (is_listed or (await path.row()).is_unsharing):
-            await self._check_not_inside(book, trail[-1].write_cap, name, path)
-            await self.publish(book, [name])
-            return False
-        book = await self.book.change(remove)
-        with finishing(f"{name} may still reach some of {path}, so repeat the command"):
-            await self.publish(book, [name])
-            await self._move(path, links)
-        return True
-
-    async def forget(self, name: str, ids: Iterable[str] = ()) -> None:
-        """Ends their code, and drops them from the shares with these ids. They must have no other."""
+    async def forget(self, name: str, links: Choice | None) -> None:
+        """Their code ends even if a share is out of reach. They then stay listed on that, and this raises."""
 
         def forget(book: People) -> None:
-            for share in book.shares:
-                if name in (*share.people, *share.stale) and share.id not in ids:
+            for share in [share for share in book.shares if rules.lists(share, name)]:
+                if share.id not in left:
                     raise ConflictError(f"{share.path} has just been shared with {name}")
-                share.people.pop(name, None)
-                share.stale.pop(name, None)
+                rules.set_access(book, share, name, None)
+                if not left[share.id]:
+                    del share.stale[name]
             book.people.pop(name, None)
             rules.settle(book, (), {})
 
-        await self.end_grant((await self.book.read()).people[name])
-        await self.book.change(forget)
+        name, has_begun = person_named(await self.book.read(), name), False
+        with finishing(f"{name} is removed only from some shares, so repeat the command", lambda: has_begun):
+            paths = [found.path for found in (await self._shares_of(name)).values() if found and found.path]
+            for path in sorted(paths, key=lambda path: len(path.names)):  # A removal covers the shares inside.
+                row, book = await path.row(), await self.book.read()
+                if _is_to_move(book, row, name):
+                    await self._take_back(path, name, links)
+                    has_begun = True
+            left = await self._shares_of(name)
+            if person := (await self.book.read()).people.get(name):
+                await self.end_grant(person)
+            await self.book.change(forget)
+        if still_open := ", ".join(repr(found.share.path) for found in left.values() if found):
+            raise RefusedError(
+                f"the code of {name} has ended, but their caps still open what was {still_open}; restore that, which"
+                " finishes the removal, or empty the trash that has it, or unshare it where it lives"
+            )
+
+    @asynccontextmanager
+    async def restoring(self) -> AsyncIterator[None]:
+        """See `Shares.restoring`."""
+        away: list[Share] = []
+        with suppress(TenfoldError):  # They stay listed. A restore must work when little else does.
+            unfinished = [share for share in (await self.book.read()).shares if share.stale]
+            away = [one.share for one in await each(unfinished, partial(find, self._grid)) if one and not one.path]
+        yield
+        for share in away:
+            who = ", ".join(share.stale)
+            with finishing(f"it is restored, but {who} may still reach {share.path}, so repeat their removal"):
+                if (found := await find(self._grid, share)) and found.path:
+                    await self._move(found.path, None)
 
     async def end_grant(self, person: Person) -> None:
         with preparing():
@@ -147,6 +179,22 @@ class Giving:
             raise PathError(f"{home} is only a link or a cap; share it by the path where it lives")
         return home
 
+    async def _take_back(self, path: GridPath, name: str, links: Choice | None) -> None:
+        def remove(book: People) -> None:
+            for share in rules.shares_of(book, caps):
+                rules.set_access(book, share, name, None)
+
+        caps = (await path.entry()).caps
+        book = await self.book.change(remove)
+        with finishing(f"{name} may still reach some of {path}, so repeat the command"):
+            await self.publish(book, [name])
+            await self._move(path, links)
+
+    async def _shares_of(self, name: str) -> dict[str, Found | None]:
+        """By id, those that list the person."""
+        theirs = [share for share in (await self.book.read()).shares if rules.lists(share, name)]
+        return dict(zip((share.id for share in theirs), await each(theirs, partial(find, self._grid)), strict=True))
+
     async def _move(self, path: GridPath, links: Choice | None) -> None:
         """Steps 2 and 3."""
         seen = rules.shares_of(book := await self.book.read(), (await path.entry()).caps)
@@ -164,15 +212,12 @@ class Giving:
             if cap.directory:
                 await provide_log(self._grid, cap)
 
-    async def _has_ended(self, share: Share) -> bool:
-        return not await living_cap(self._grid, share, self.book)
-
-    async def _check_not_inside(self, book: People, top: Cap, name: str, path: GridPath) -> None:
-        for share in book.shares:
-            cap = await living_cap(self._grid, share, self.book) if name in (*share.people, *share.stale) else None
-            if cap and (way := await way_down(self._grid, top, cap)):
-                inner = "/".join(edge.entry.name for edge in reversed(way))
-                raise PathError(f"{name} does not have {path}, but has {inner!r} in it; remove them from that")
+    async def _check_own(self, home: GridPath) -> None:
+        """The owner of another member's tree has people of their own, whom a removal here would cut off."""
+        top = await GridPath(self._grid, home.root).row()
+        owner = None if is_top(top) else owner_of((await self._grid.file(top.write_cap).own_header()).deed)
+        if owner and owner.key != self._grid.peers.identity.admission.key:
+            raise RefusedError(f"{home} lies in another member's directory, and only they can say who has it")
 
 
 class _Heirs:
@@ -200,7 +245,7 @@ def known_name(book: People, name: str) -> str:
     name = fold(" ".join(name.split()))
     with suppress(BadInputError):
         if clean_name(name.replace("/", "-")) and all(map(_may_be_in_name, name)):
-            return next((known for known in book.people if known.casefold() == name.casefold()), name)
+            return next((known for known in rules.names_in(book) if known.casefold() == name.casefold()), name)
     raise BadInputError("a person's name has 1 to 255 bytes, and no control characters")
 
 
@@ -209,7 +254,7 @@ def _may_be_in_name(letter: str) -> bool:
 
 
 def person_named(book: People, name: str) -> str:
-    if (name := known_name(book, name)) not in book.people:
+    if (name := known_name(book, name)) not in rules.names_in(book):
         raise BadInputError(f"you share nothing with {name!r}; 'tenfold share list' shows with whom you do")
     return name
 
@@ -221,9 +266,14 @@ def _leads_on(shares: list[Share], row: Entry) -> bool:
     )
 
 
-def _check_not_above(book: People, trail: list[Entry], name: str, access: Access | None, path: GridPath) -> None:
-    for depth, entry in enumerate(trail[:-1]):
-        for share in rules.shares_of(book, entry.caps):
-            if rules.exceeds(share.people.get(name), access) or name in share.stale:
-                outer = GridPath(path.grid, path.root, path.names[:depth])
-                raise RefusedError(f"nothing was changed: {name} would still reach {path} through {outer}")
+def _is_to_move(book: People, row: Entry, name: str) -> bool:
+    """Whether removing the person has anything to do there."""
+    return row.is_unsharing or any(rules.lists(share, name) for share in rules.shares_of(book, row.caps))
+
+
+def _check_no_more(ways: list[Way], name: str, access: Access | None, path: GridPath, *, will_move: bool) -> None:
+    """Raises if the person would still have more than that. Fresh keys end the links to the place itself."""
+    lasting = How.ABOVE, How.LINK_ABOVE, *[How.LINK] * (not will_move)
+    for way in ways:
+        if way.how in lasting and way.gives_more(name, access):
+            raise RefusedError(f"nothing was changed: {name} would still reach {path} through {way.path}")

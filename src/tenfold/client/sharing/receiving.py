@@ -19,7 +19,7 @@ from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.sharing.records import Accepted, Grant, Granted, People, Record, accepted_of
+from tenfold.client.sharing.records import Accepted, Gift, Grant, Granted, People, Record, accepted_of
 from tenfold.errors import BadInputError, BygoneError, DeletedError, RefusedError, UnavailableError
 from tenfold.format.authors import UNKNOWN, credit_in
 from tenfold.format.caps import Cap, ReadCap, parse_cap
@@ -47,7 +47,7 @@ class Offer(NamedTuple):
     cap: ReadCap
     owner: str
     owner_key: bytes
-    shares: list[Granted]
+    shares: list[Gift]
 
     def tag(self, share: Granted) -> bytes:
         """What its alias has as `grant`."""
@@ -151,11 +151,11 @@ class Receiving:
 
         named: list[str] = []
         for share in offer.shares:
-            if share.id in known:
-                named.append(share.id)
+            if share.receipt in known:
+                named.append(share.receipt)
             elif cap := await self.living_cap(offer.cap, share):
                 await self._give_alias(offer, share, cap)
-                named.append(share.id)
+                named.append(share.receipt)
         if known != named:
             await self._accepted.change(note)
 

@@ -58,6 +58,18 @@ class Granted(Struct):
         self.cap_text, self.next_text = str(cap), str(then or "")
 
 
+class Gift(Granted):
+    """A share in a grant."""
+
+    since: int = 0
+    """The list's serial when the person was last given it."""
+
+    @property
+    def receipt(self) -> str:
+        """What `Accepted` has once it has had an alias. So one that is given again gets another."""
+        return tagged_hash("given", f"{self.id} {self.since}".encode())[:ID_BYTES].hex() if self.since else self.id
+
+
 class Share(Granted):
     """A share as its owner has it, with write caps."""
 
@@ -66,6 +78,8 @@ class Share(Granted):
     people: dict[str, Access] = {}
     stale: dict[str, int] = {}
     """Those who may have more of its keys than they are to, each with the serial at which they lost the right."""
+    since: dict[str, int] = {}
+    """See `Gift`."""
 
 
 class Person(Struct):
@@ -91,12 +105,12 @@ class People(_Versioned):
 class Grant(_Versioned):
     serial: int = 0
     """Of the list that it was made from."""
-    shares: list[Granted] = []
+    shares: list[Gift] = []
 
 
 class Accepted(_Versioned):
     grants: dict[str, list[_Id]] = {}
-    """By read cap, the shares that have had an alias. One that the member has removed does not come back."""
+    """By read cap, the receipts of the shares that have had an alias. One that is removed does not come back."""
 
     def __post_init__(self) -> None:
         if not all(isinstance(_parsed(cap), ReadCap) for cap in self.grants):

@@ -10,7 +10,7 @@
 
 from collections.abc import Collection, Iterable
 
-from tenfold.client.sharing.records import Access, Grant, Granted, People, Share
+from tenfold.client.sharing.records import Access, Gift, Grant, People, Share
 from tenfold.format.caps import Cap, WriteCap
 
 _RANKS: dict[Access | None, int] = {None: 0, "read": 1, "write": 2}
@@ -31,6 +31,15 @@ def shares_of(book: People, caps: Iterable[Cap]) -> list[Share]:
     ]
 
 
+def lists(share: Share, name: str) -> bool:
+    return name in share.people or name in share.stale
+
+
+def names_in(book: People) -> list[str]:
+    """All who have a code, and those who are forgotten but not yet shut out."""
+    return sorted({*book.people, *(name for share in book.shares for name in share.stale)})
+
+
 def set_access(book: People, share: Share, name: str, access: Access | None) -> None:
     """Rule 2."""
     if exceeds(share.people.get(name), access):
@@ -45,6 +54,7 @@ def _put(share: Share, name: str, access: Access | None) -> None:
         share.people[name] = access
     else:
         share.people.pop(name, None)
+        share.since.pop(name, None)
 
 
 def limits_of(shares: Collection[Share]) -> Limits:
@@ -74,9 +84,11 @@ def settle(book: People, seen: Iterable[Share], fresh: dict[str, Cap]) -> None:
 
 
 def grant_for(book: People, name: str) -> Grant:
-    def granted(share: Share) -> Granted:
-        caps = (cap if share.people[name] == "write" else cap.read_cap() for cap in (share.cap, share.next) if cap)
-        return Granted(share.id, share.name, *map(str, caps))
+    def granted(share: Share) -> Gift:
+        caps = [cap if share.people[name] == "write" else cap.read_cap() for cap in (share.cap, share.next) if cap]
+        gift = Gift(share.id, share.name, str(caps[0]), since=share.since.get(name, 0))
+        gift.lead_to(*caps)
+        return gift
 
     return Grant(serial=book.serial, shares=[granted(share) for share in book.shares if name in share.people])
 

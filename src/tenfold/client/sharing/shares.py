@@ -1,18 +1,19 @@
 """`Grid.shares`: sharing files and directories with named people, and what others share with this member."""
 
+from contextlib import AbstractAsyncContextManager
+from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, finishing
-from tenfold.client.directory.moves.copying_out import Copies
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.moves.copies import Copies
 from tenfold.client.directory.path import GridPath, Paths
-from tenfold.client.directory.trees.nesting import way_down
 from tenfold.client.directory.unshare.outward_links import Choice
-from tenfold.client.sharing import rules
+from tenfold.client.sharing import reach, rules
 from tenfold.client.sharing.giving import Giving, person_named
-from tenfold.client.sharing.receiving import Offer, Receiving, living_cap
-from tenfold.client.sharing.records import Access, People, Share, code_for, grant_in
-from tenfold.errors import BadInputError, DeletedError
+from tenfold.client.sharing.receiving import Offer, Receiving
+from tenfold.client.sharing.records import Access, People, code_for, grant_in
+from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap, WriteCap
 
 Place = str | GridPath
@@ -71,7 +72,9 @@ class Shares:
     async def code(self, name: str) -> str:
         """The one that `add` gave."""
         book = await self._giving.book.read()
-        return code_for(book.people[person_named(book, name)].grant)
+        if not (person := book.people.get(name := person_named(book, name))):
+            raise BadInputError(f"the code of {name} has ended; 'tenfold share add' gives them a new one")
+        return code_for(person.grant)
 
     async def remove(self, place: Place, name: str, *, links: Choice | None = None) -> bool:
         """Afterwards they can read nothing new there, and change nothing. False if they had no right there anyway.
@@ -80,43 +83,28 @@ class Shares:
         """
         return await self._giving.remove(self._path(place), name, links)
 
-    async def forget(self, name: str, *, links: Choice | None = None) -> list[str]:
-        """Removes the person from every share, and ends their code. Returns the paths that were out of reach."""
-        book = await self._giving.book.read()
-        name, left, has_begun = person_named(book, name), {}, False
-        theirs = [share for share in book.shares if name in (*share.people, *share.stale)]
-        found = dict(zip((share.id for share in theirs), await each(theirs, self._locate), strict=True))
-        with finishing(f"{name} is removed only from some shares, so repeat the command", lambda: has_begun):
-            for path in sorted((path for _, path in found.values() if path), key=lambda path: len(path.names)):
-                has_begun |= await self._giving.remove(path, name, links)
-            left = {share.id: share.path for share in theirs if found[share.id][0] and not found[share.id][1]}
-            await self._giving.forget(name, found)
-        return list(left.values())
+    async def forget(self, name: str, *, links: Choice | None = None) -> None:
+        """Removes the person from every share, and ends their code.
+
+        If a share is in a trash or otherwise out of reach, this raises, and they stay listed on it as `unfinished`.
+        """
+        await self._giving.forget(name, links)
 
     async def people(self) -> list[str]:
-        """All who have a code, also if they have no share now."""
-        return sorted((await self._book()).people)
+        """All who have a code, also if they have no share now, and all whose removal is unfinished."""
+        return rules.names_in(await self._book())
 
     async def given(self, place: Place | None = None) -> list[Given]:
-        """All that this member shares. With a place: that, the shares that it lies in, and those inside it."""
+        """All that this member shares. With a place: every way by which someone reaches that, or something in it."""
         book = await self._book()
-        found = [one for one in await each(book.shares, self._describe) if one]
         if place is None:
-            return sorted((given for given, _ in found), key=lambda given: given.path)
-        path = await self._path(place).at_home() or self._path(place)
-        trail = await path.trail()
-        caps = {cap.index for entry in trail for cap in entry.caps}
-        top = trail[-1].cap
-        listed = [
-            given
-            for given, cap in found
-            if cap.index in caps or (top and given.is_in_reach and await way_down(self._grid, top, cap))
-        ]
-        for depth in range(len(trail)):
-            row = await (above := GridPath(self._grid, path.root, path.names[:depth])).row()
-            if row.has_bare_cap and not rules.shares_of(book, row.caps):
-                listed.append(Given(str(above), bool(row.cap and row.cap.directory), {}, [], has_bare_cap=True))
-        return sorted(listed, key=lambda given: given.path)
+            found = filter(None, await each(book.shares, partial(reach.find, self._grid)))
+            return sorted(await each(found, _describe), key=lambda given: given.path)
+        path = self._path(place)
+        ways = await reach.ways_to(await path.at_home() or path, book, inside=True)
+        named = [way.path for way in ways if way.share]
+        ways = [way for way in ways if way.share or way.path not in named]
+        return sorted(await each(ways, _describe_way), key=lambda given: given.path)
 
     async def accept(self, code: str) -> list[Received]:
         """Returns what it has brought. Later shares from that member arrive with no code."""
@@ -129,6 +117,10 @@ class Shares:
         """What others share with this member. Whatever has just arrived gets its alias."""
         return await self._with_aliases(await self._receiving.receive())
 
+    def restoring(self) -> AbstractAsyncContextManager[None]:
+        """Around a restore. A share that it brings back within reach has its unfinished removals finished."""
+        return self._giving.restoring()
+
     async def lead_on(self, copies: Copies) -> None:
         """People keep a share that is moved out of another. Its copy is noted as shared before they get its key."""
 
@@ -139,7 +131,7 @@ class Shares:
 
         fresh: dict[bytes, Cap] = {}
         for share in (await self._book()).shares:
-            if (copy := copies.get(share.cap.index)) and (path := await self._home_of(copy.cap)):
+            if (copy := copies.get(share.cap.index)) and (path := await reach.home_of_cap(self._grid, copy.cap)):
                 fresh[share.cap.index] = await path.cap_for_people(for_writers=True, force=True)
         if fresh:
             book = await self._giving.book.change(lead)
@@ -162,25 +154,18 @@ class Shares:
         ]
         return sorted(found)
 
-    async def _describe(self, share: Share) -> tuple[Given, Cap] | None:
-        cap, path = await self._locate(share)
-        if not cap:
-            return None
-        is_bare = bool(path and (await path.row()).has_bare_cap)
-        people, shown = dict(sorted(share.people.items())), str(path or share.path)
-        return Given(shown, cap.directory, people, sorted(share.stale), is_bare, bool(path)), cap
 
-    async def _locate(self, share: Share) -> tuple[Cap | None, GridPath | None]:
-        """Its cap unless it has ended, and its path unless it is out of reach."""
-        if not (cap := await living_cap(self._grid, share, self._giving.book)):
-            return None, None
-        try:
-            if cap in (await (path := self._grid.path(share.path)).entry()).caps:
-                return cap, await path.at_home()
-        except (BadInputError, NoSuchEntryError, NotDirectoryError, DeletedError):
-            pass
-        return cap, await self._home_of(cap)
+async def _describe(found: reach.Found) -> Given:
+    share, cap, path = found
+    is_bare = bool(path and (await path.row()).has_bare_cap)
+    people, shown = dict(sorted(share.people.items())), str(path or share.path)
+    return Given(shown, cap.directory, people, sorted(share.stale), is_bare, bool(path))
 
-    async def _home_of(self, cap: Cap) -> GridPath | None:
-        names = [entry.name for entry in await self._grid.aliases.trail_to(cap)]
-        return GridPath(self._grid, names[0], tuple(names[1:])) if names else None
+
+async def _describe_way(way: reach.Way) -> Given:
+    row, share = await way.path.row(), way.share
+    people = (
+        {name: "read" if way.most == "read" else has for name, has in sorted(share.people.items())} if share else {}
+    )
+    stale = sorted(share.stale) if share else []
+    return Given(str(way.path), row.kind is Kind.DIRECTORY, people, stale, row.has_bare_cap or not share)

@@ -18,7 +18,6 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 
@@ -28,9 +27,10 @@ from tenfold.client.directory.background.chores import Chore
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, Move, Role, State
-from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, InTrashError, preparing
+from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, InTrashError, finishing, preparing
 from tenfold.client.directory.links.linking import further_name
 from tenfold.client.directory.moves import moving, tickets
+from tenfold.client.directory.moves.copies import Copied, Copies, relinked
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
 from tenfold.client.directory.renames import origin
@@ -53,17 +53,6 @@ from tenfold.format.verdict import NUMBER_BYTES, Ticket
 log = logging.getLogger(__name__)
 
 _FILES_AT_ONCE = 8
-
-
-class Copied(NamedTuple):
-    cap: WriteCap
-    original_version: str
-    version: str
-    """The copy's, which has the content of that."""
-
-
-Copies = dict[bytes, Copied]
-"""By the indexes of the originals and of their pointers."""
 
 
 async def move(
@@ -129,6 +118,9 @@ async def move(
     if copy.was_shared:
         log.warning("%r has new keys, so the caps that were handed out for it or for its contents do not follow", name)
     on_copied(copy.copies)
+    if session.secret:
+        with finishing(f"{name!r} is moved, but an alias or a share may still lead to its original in the trash"):
+            await session.lead_on(copy.copies)
     return moved
 
 
@@ -369,11 +361,3 @@ class _Copy:
                     await further_name(directory, entry.name, holder, first[1].original.name)
             if links:
                 await directory.edit(partial(add, links))
-
-
-def relinked(link: Entry, copies: Copies) -> Entry:
-    """With a cap of the same strength for the copy of what it leads to, if that has one."""
-    if not (link.cap and link.cap.index in copies):
-        return link
-    new = copies[link.cap.index].cap
-    return link.but(cap=next(cap for cap in (new, new.read_cap(), new.verify_cap()) if type(cap) is type(link.cap)))

@@ -176,14 +176,20 @@ class Unsharing:
     """Of one file or tree."""
 
     def __init__(
-        self, session: Session, aliases: Directory | None, choice: Choice | None = None, heirs: Heirs | None = None
+        self,
+        session: Session,
+        aliases: Directory | None,
+        choice: Choice | None = None,
+        heirs: Heirs | None = None,
+        *,
+        is_stolen: bool = False,
     ) -> None:
         """`choice` says what becomes of links that lead out of the tree. Without one, they are refused."""
         if choice not in (None, *get_args(Choice)):
             raise BadInputError(f"links must be 'keep' or 'copy', not {choice!r}")
         self._session, self._choice, self._heirs = session, choice, heirs
         self._copies_links = choice == "copy"
-        self._links = Relinking(session, aliases)
+        self._links = Relinking(session, aliases, is_stolen=is_stolen)
         self._seal = Seal(session.peers.host.random.randbytes(KEY_BYTES))
         self._met: dict[WriteCap, list[Name]] = {}
         """The links in each directory that has its fresh key, and in its trash."""
@@ -203,7 +209,7 @@ class Unsharing:
         cap = top[0].entry.write_cap
         with preparing():
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
-            await self._links.prepare([name.entry for name in top], walk)
+            await self._links.prepare(top[0].entry, walk)
             if not self._choice:
                 await outward_links.refuse_any(self._session, cap, walk)
             await _count_removed(self._session, walk)
@@ -227,11 +233,13 @@ class Unsharing:
                 raise
             if self._refusal:
                 raise self._refusal
+            if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
+                await self._links.forget()
             for entry in left:
                 if entry.cap in self._refused:
                     raise self._refused[entry.cap]
             if left:
-                raise OtherNamesError([entry.name for entry in left], may_part=bool(self._heirs))
+                raise OtherNamesError([entry.name for entry in left], may_part=bool(self._heirs) and cap.directory)
             if self._met:
                 moved = self._links.moved
                 await outward_links.see_to(self._session, moved[cap.index], moved.values(), self._choice)
@@ -338,6 +346,7 @@ class Unsharing:
                 if legacy_marks.is_half_renamed(old):
                     await legacy_renames.turn(holder, old)
             former = [*former, *_caps(names)]
+            await self._links.expect(former, new)
             if self._heirs and await self._heirs.announce(former, new, is_given=any(old.is_given for _, old in names)):
                 names = [Name(holder, await holder.edit(partial(_note_given, old))) for holder, old in names]
             copy = _Copy(self._session, names, new, seal, self._copies_links, bool(self._heirs))

@@ -76,9 +76,7 @@ async def ask_to_forget(visit: Visit) -> web.Response:
 
 @pages("POST", "forget-person")
 async def forget(visit: Visit) -> web.Response:
-    if left := await visit.grid.shares.forget(name := visit["person"]):
-        said = f"The code of {name} has ended. Until you empty the trash, they can still open {', '.join(left)}."
-        return visit.go("sharing", said)
+    await visit.grid.shares.forget(name := visit["person"])
     return visit.go("sharing", f"Nothing is shared with {name} any more, and their code has ended.")
 
 

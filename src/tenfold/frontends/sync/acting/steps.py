@@ -29,7 +29,7 @@ from tenfold.client.directory.adding.resuming import create_resumably
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import InTrashError, PathError
-from tenfold.client.directory.moves.copying_out import Copies
+from tenfold.client.directory.moves.copies import Copies
 from tenfold.client.directory.moves.leaving import leaves_share
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.listing import remove_unless_changed

@@ -1,0 +1,33 @@
+"""What has taken the place of the files that a move took out of a share. `copying_out.py` makes these."""
+
+from typing import NamedTuple
+
+from tenfold.client.directory.entry import Entry
+from tenfold.client.read.snapshot import Stat
+from tenfold.format.caps import WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+
+
+class Copied(NamedTuple):
+    cap: WriteCap
+    original_version: str
+    version: str
+    """The copy's, which has the content of that."""
+
+
+Copies = dict[bytes, Copied]
+"""By the indexes of the originals and of their pointers."""
+
+
+def may_have_moved_out(seen: Stat | None) -> bool:
+    """The original can still be read, in a trash. So whoever keeps such a cap must look its name up again."""
+    return bool(seen and seen.header and Header.parse(seen.header).section(Tag.MOVED_OUT))
+
+
+def relinked(link: Entry, copies: Copies) -> Entry:
+    """With a cap of the same strength for the copy of what it leads to, if that has one."""
+    if not (link.cap and link.cap.index in copies):
+        return link
+    new = copies[link.cap.index].cap
+    return link.rekeyed(next(cap for cap in (new, new.read_cap(), new.verify_cap()) if type(cap) is type(link.cap)))
