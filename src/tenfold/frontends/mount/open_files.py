@@ -47,12 +47,12 @@ class OpenFiles:
         finally:
             self.leave(shared)
 
-    def take_fresh_key(self, entry: Entry, locked: Container[OpenFile]) -> None:
-        """A lock does not pass to fresh keys, so its holder has to open the file again."""
+    def take_fresh_key(self, entry: Entry, ended: Node | None, locked: Container[OpenFile]) -> None:
+        """A lock does not pass to fresh keys, so its holder has to open the file again. See `Heirs.take`."""
         for shared in list(self._open.values()):
             nodes = {node for handle in shared.handles for node in (handle.node, handle.named)}
             is_free = shared not in locked and not shared.ranges.locks and not self.is_open(entry)
-            if entry.cap and is_free and any(node.has_become(entry) for node in nodes):
+            if entry.cap and is_free and any(node.has_become(entry, has_ended=node is ended) for node in nodes):
                 if shared.key in self.incomplete:
                     self.incomplete.add(entry.cap.index)
                 self._open[entry.cap.index] = self._open.pop(shared.key)

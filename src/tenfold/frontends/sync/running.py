@@ -35,8 +35,8 @@ LOOK_S = 1.0
 RIGHTS_S = 30.0
 
 
-class _MayWrite(Exception):
-    """The folder starts again with its write cap."""
+class _OtherCap(Exception):
+    """The folder starts again with the cap that its path has now."""
 
 
 Choose = Callable[[Choices], None] | None
@@ -99,7 +99,7 @@ async def sync(
         except DeletedError:
             if not trail or trail[-1] == (trail := await _locate(place))[-1]:
                 raise
-        except _MayWrite:
+        except _OtherCap:
             trail = None
         except ElsewhereError as error:
             log.warning("%s", error)
@@ -119,15 +119,16 @@ async def sync(
 
 
 async def _watch_rights(engine: Engine, place: GridPath, root: Cap) -> None:
-    """A reader who becomes a writer keeps the same directory, so only the grant tells."""
+    """Only the grant tells a reader that they may write, or that a directory in a trash has moved out of a share."""
     while True:
         await asyncio.sleep(RIGHTS_S)
-        links = engine.remote.tree.directories.items()
-        await engine.remote.follow_grants(at for at, link in links if not isinstance(link.cap, WriteCap))
+        tree = engine.remote.tree
+        read_only = (at for at, link in tree.directories.items() if not isinstance(link.cap, WriteCap))
+        await engine.remote.follow_grants({*read_only, *tree.ended})
         with suppress(TenfoldError):
-            is_reader = isinstance(place.root, str) and not isinstance(root, WriteCap)
-            if is_reader and isinstance(await place.grid.aliases.get(str(place.root)), WriteCap):
-                raise _MayWrite
+            may_differ = isinstance(place.root, str) and (not isinstance(root, WriteCap) or TOP not in tree.open)
+            if may_differ and await place.grid.aliases.get(str(place.root)) != root:
+                raise _OtherCap
 
 
 def _note(top: Path, choose: Choose) -> None:

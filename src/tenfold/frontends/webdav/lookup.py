@@ -11,6 +11,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.location import Info
+from tenfold.client.directory.moves.copies import may_have_moved_out
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.reader import SMALL_FILE_BYTES
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
@@ -47,13 +48,26 @@ class Lookup:
         except NotDirectoryError:
             return await self.trail(names[:-1])
         except DeletedError:  # Someone may have been removed from the share.
-            self._top = await self._place.directory_after(self._top) or self._top
-            if self.root == root:
+            if not await self._has_moved(root):
                 raise
+            return await self.trail(names)
+        if may_have_moved_out(self._grid.file(root).last_seen) and await self._has_moved(root):
             return await self.trail(names)
         if len(trail) > len(names) and trail[-1].cap:
             self.remember(names, trail[-1].cap)
         return trail
+
+    async def lasting_root(self) -> GridPath:
+        """For a long job. By the member's own name for it, if that still holds, paths follow its fresh keys."""
+        with suppress(NotFoundError, PathError):
+            if (await self._place.entry()).cap == self.root:
+                return self._place
+        await self.trail(())
+        return GridPath(self._grid, self.root)
+
+    async def _has_moved(self, root: Cap) -> bool:
+        self._top = await self._place.directory_after(self._top) or self._top
+        return self.root != root
 
     def as_named(self, names: Names) -> GridPath:
         """Only by this path does a link to a named share take a fresh key."""
@@ -61,7 +75,9 @@ class Lookup:
 
     async def _known_trail(self, path: GridPath) -> list[Entry]:
         with suppress(DeletedError):
-            if not (trail := await path.known_trail())[-1].grant:
+            trail = await path.known_trail()
+            linked = (self._grid.file(entry.cap).last_seen for entry in trail if entry.grant and entry.cap)
+            if not (trail[-1].grant or any(map(may_have_moved_out, linked))):
                 return trail
         with suppress(NotFoundError, PathError):
             await self.as_named(path.names).known_trail()
