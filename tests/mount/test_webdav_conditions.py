@@ -59,7 +59,7 @@ def test_a_save_that_comes_after_the_locks_check_is_not_overwritten_either(grid,
             grid.thread.run(lambda: source.twin.rename(root.twin / "doc", if_version=seen))
         else:
             trail, terms = [root.entry(), source.entry()], Terms(True, {seen}, lambda source, made: None)
-            grid.thread.run(lambda: copy(trail, root.twin / "doc", terms, deep=False))
+            grid.thread.run(lambda: copy(trail, source.twin, root.twin / "doc", terms, deep=False))
     assert (stored.read(), source.open().read()) == (b"theirs", b"mine")
 
 

@@ -274,7 +274,7 @@ class Copy:
 
         with self._skipping(source):
             try:
-                made = await self._copier.create(target.new_in, await target.upload_of(source, item, progress), check)
+                made = await target.make_small_file(self._copier, await target.upload_of(source, item, progress), check)
             except TenfoldError:
                 await asyncio.sleep(0)  # The others of its batch are counted first.
                 raise

@@ -2,10 +2,8 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
-from functools import partial
 from http import HTTPStatus
 
-from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory import databases
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import IntoItselfError
@@ -34,37 +32,32 @@ class Arrangeable(Resource):
         if self.provider.writable:  # Again: after a pause, this request may have overtaken its upload.
             self.provider.uploads.check_deletable(self.environ)
         with self._deleting():
-            self.place.remove(recursive=True)
+            self.run(lambda: self.place.twin.remove(recursive=True))
         return True
 
     @translated()
     def handle_move(self, destination: str) -> bool:
         self.check_writable()
-        old, target = self._destination(destination, moving=True)
+        old = self._destination(destination, moving=True)
         seen = old._expected_versions() if old else None
         if self.provider.locked.concerns(key_of(destination), self.environ):
             self.environ[MOVED] = self.provider.locked.seen_of(self.versions(), self.environ)
         in_the_way = old if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind) else None
-        # Whole paths show whether it leaves a share, or goes into itself.
-        source, goal = (self.provider.root.twin / path for path in (self.path, destination))
-        if in_the_way or self.entry.kind is Kind.DIRECTORY:
-            rename = partial(source.rename, goal, replace=False)
-        else:
-            replace = self.environ["HTTP_OVERWRITE"] == "T"
-            rename = partial(source.rename, goal, replace=replace, if_version=next(iter(seen or ()), ""))
+        replace = self.environ["HTTP_OVERWRITE"] == "T" and not in_the_way and self.entry.kind is not Kind.DIRECTORY
+        if_version = "" if in_the_way or self.entry.kind is Kind.DIRECTORY else next(iter(seen or ()), "")
 
         async def move() -> None:
+            # Whole paths show whether it leaves a share, or goes into itself.
+            source, goal = (self.provider.root.twin / path for path in (self.path, destination))
             guard = (
-                databases.replacing(goal.grid, await target.twin.holder(), old.entry, destination)
-                if old
-                else nullcontext()
+                databases.replacing(goal.grid, await goal.holder(), old.entry, destination) if old else nullcontext()
             )
-            async with guard, vacated(target.twin, in_the_way.entry) if in_the_way else nullcontext():
-                await rename()
+            async with guard, vacated(goal, in_the_way.entry) if in_the_way else nullcontext():
+                await source.rename(goal, replace=replace, if_version=if_version)
 
         try:
             with in_the_way._deleting() if in_the_way else nullcontext():
-                self.provider.grid.thread.run(move)
+                self.run(move)
         except IntoItselfError as error:
             raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
         if old and not self.provider.history.was_made_here(old.cap):
@@ -81,16 +74,18 @@ class Arrangeable(Resource):
         def on_copied(source: Cap, made: Cap) -> None:
             self.provider.custom.set(made, self.provider.custom.get(source))
 
-        old, target = self._destination(destination, moving=False)
+        old = self._destination(destination, moving=False)
         replace = self.environ["HTTP_OVERWRITE"] == "T"
         terms = Terms(replace, old._expected_versions() if old else None, on_copied, self.provider.history.note_made)
-        self.provider.grid.thread.run(lambda: copy(self.trail, target.twin, terms, deep=depth_infinity))
+        root = self.provider.grid.thread.run(self.provider.lookup.lasting_root)
+        self.provider.grid.thread.run(
+            lambda: copy(self.trail, root / self.path, root / destination, terms, deep=depth_infinity)
+        )
         return True
 
-    def _destination(self, destination: str, *, moving: bool) -> tuple["Arrangeable | None", GridPath]:
-        """What is there now, and the place. Links can make two different paths overlap."""
-        path = destination.rstrip("/")
-        old = self.provider.get_resource_inst(destination, self.environ)
+    def _destination(self, destination: str, *, moving: bool) -> "Arrangeable | None":
+        """What is there now. Links can make two different paths overlap."""
+        old: Arrangeable | None = self.provider.get_resource_inst(destination, self.environ)
         holder = self.provider.get_resource_inst(destination.rstrip("/").rpartition("/")[0], self.environ)
         # A rename finds this out by itself, but only after `old` has been deleted.
         if (old or not moving) and self._lies_in(holder.trail, self.entry):
@@ -100,7 +95,7 @@ class Arrangeable(Resource):
         self.environ[CREATED], self.environ[DESTINATION] = not old, destination
         if moving and self.entry.kind is Kind.FILE:  # An editor moves the old file aside, and then deletes it.
             self.check_seen()
-        return old, self.provider.grid.path(holder.cap) / path.rpartition("/")[2]
+        return old
 
     def _expected_versions(self) -> set[str] | None:
         """Those that the request may replace here, if it holds a lock or names an ETag."""

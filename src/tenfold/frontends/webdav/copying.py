@@ -15,7 +15,6 @@ from tenfold.client.directory.database_uploads import uploading
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.location import by_name
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import ConflictError, DeletedError, TenfoldError
@@ -34,14 +33,14 @@ class Terms(NamedTuple):
     """For a copy whose name was free."""
 
 
-async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool) -> None:
-    """Makes `target` the same as the last entry of `trail`. A file that is there already keeps its cap.
+async def copy(trail: list[Entry], source: GridPath, target: GridPath, terms: Terms, *, deep: bool) -> None:
+    """Makes `target` the same as `source`, which has that `trail`. A file that is there already keeps its cap.
 
     One with hard links is replaced instead. Another of its names may be part of this copy, and get other content.
     """
     job = _Copying(terms)
     try:
-        await job.add(trail, target, deep=deep)
+        await job.add(trail, source, target, deep=deep)
         await job.clear_the_way()
     except TenfoldError:
         for copied, _, _ in job.waiting:
@@ -57,7 +56,9 @@ class _Copying:
         self._extra: list[GridPath] = []
         self._terms = terms
 
-    async def add(self, trail: list[Entry], target: GridPath, *, deep: bool, also: Container[str] = ()) -> None:
+    async def add(
+        self, trail: list[Entry], source: GridPath, target: GridPath, *, deep: bool, also: Container[str] = ()
+    ) -> None:
         """`also` has the names beside the target that this copy replaces or removes."""
         entry, replace = trail[-1], self._terms.replace
         old = await target.find() if replace else None
@@ -68,11 +69,9 @@ class _Copying:
         if not entry.cap:
             await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
         elif entry.kind is Kind.FILE:
-            assert trail[-2].cap
-            source = GridPath(target.grid, trail[-2].cap, (entry.name,))
-            await by_name(source.entry, partial(self._add_file, target, old, also), entry)
+            await source.using(partial(self._add_file_following, target, old, also), entry)
         else:
-            await self._add_directory(trail, entry.cap, target, old, deep=deep)
+            await self._add_directory(trail, source, target, old, deep=deep)
 
     async def clear_the_way(self) -> None:
         while self.waiting:
@@ -81,6 +80,14 @@ class _Copying:
                 await copied.rename(target, replace=False)
             self.waiting.pop()
         await each(self._extra, lambda there: there.remove(recursive=True))
+
+    async def _add_file_following(
+        self, target: GridPath, old: Entry | None, also: Container[str], entry: Entry
+    ) -> None:
+        async def add(_: Entry) -> None:
+            await self._add_file(target, old, also, entry)
+
+        await target.parent.using(add)
 
     async def _add_file(self, target: GridPath, old: Entry | None, also: Container[str], entry: Entry) -> None:
         if not entry.cap:
@@ -111,21 +118,22 @@ class _Copying:
         self._terms.on_copied(entry.cap, cap)
 
     async def _add_directory(
-        self, trail: list[Entry], source: Cap, target: GridPath, old: Entry | None, *, deep: bool
+        self, trail: list[Entry], source: GridPath, target: GridPath, old: Entry | None, *, deep: bool
     ) -> None:
         async def add_child(child: Entry) -> None:
             way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
-            await self.add(way, inside / child.name, deep=True, also=also)
+            await self.add(way, source / child.name, target / child.name, deep=True, also=also)
 
         cap = await target.mkdir(mode=trail[-1].mode, exist_ok=self._terms.replace)
-        inside, entered = target.grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
-        self._terms.on_copied(source, cap)
-        children = await target.grid.path(source).entries() if deep else []
+        entered = {cap.index, *(above.cap.index for above in trail if above.cap)}
+        assert trail[-1].cap
+        self._terms.on_copied(trail[-1].cap, cap)
+        children = await source.entries(trail[-1]) if deep else []
         children = [child for child in children if not (child.cap and child.cap.index in entered)]
         also = {fold(child.name) for child in children}
         if old:
-            extra = [there.name for there in await inside.entries() if fold(there.name) not in also]
-            self._extra += [inside / name for name in extra]
+            extra = [there.name for there in await target.entries() if fold(there.name) not in also]
+            self._extra += [target / name for name in extra]
             also |= set(map(fold, extra))
         else:
             self._terms.on_made(cap)
