@@ -210,6 +210,7 @@ The sections below list every entry.
 - [Links that lead out of a tree that is being unshared](links-out-of-an-unshared-tree.md)
 - [What leaves a share is copied, under one verdict](no-key-leaves-a-share.md)
 - [Sharing with named people, by one grant file for each](named-people.md)
+- [One file through fresh keys](one-file-through-fresh-keys.md)
 - [Untying the directory code, without changing what is stored](untying-directories.md)
 
 ## The trash

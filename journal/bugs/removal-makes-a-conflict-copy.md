@@ -1,6 +1,6 @@
 # A removal gives a remaining colleague a conflict copy
 
-Open. Nothing is lost: the edit is in the copy.
+Fixed since: [a copy now keeps its original's version](../one-file-through-fresh-keys.md). The rest is as it stood in 0.8.0. Nothing was lost: the edit was in the copy.
 
 **Found by** `sharing/test_folders.py::test_five_colleagues_keep_editing_while_a_sixth_is_removed`, in a full run at a load of about 250 on 32 cores. One colleague's file went back to an earlier content, and her later lines were in a conflict copy.
 The same test then passed 24 times of 24, at loads of 50 to 80.

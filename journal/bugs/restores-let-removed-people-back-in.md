@@ -1,0 +1,17 @@
+# Restores let removed people back in
+
+**Found by** an independent tester of sharing, and one who tried other products' public bug reports.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `trash restore` put a removed share's contents into a newer directory of its name. They kept their keys, and nobody could be removed from them | The merge took files out of a share with no copy, and deleted its top, which ended the share | It is refused until the newer directory has another name |
+| A restore to a time before `share remove --links copy` put back the removed person's link, so new files went into their directory | Old links came back with their write caps | Under a directory that has had fresh keys, the copy stays, or else the link only reads |
+| A person who was forgotten while the share was in the trash had it again after a restore, and no list showed that | `share forget` dropped them although it had failed | They stay listed, and the owner's restore finishes the removal |
+
+**Not taken.** Copying what leaves a share in a restore loses the directory's own trash and its earlier versions ([patch](../patches/restore-copies-out-of-a-share.patch)). Moving a tree to fresh keys where it lies in the trash would upload what was deleted, and was not tried.
+
+**Cost.** Each restore reads the member's list of people. A member's own link that they had removed before a removal also comes back only for reading.
+
+**Left.** A colleague's restore, or a synced folder's, does not finish the owner's removal. The person is then still listed.
+
+**Test.** `sharing/test_coming_back.py`.
