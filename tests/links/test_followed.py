@@ -90,3 +90,24 @@ def test_fresh_keys_end_a_link_and_everyone_is_told(grid, member, top, visitor, 
     else:
         visitor.open(link.address)
         assert "no longer shared" in visitor.download("plan")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="revoking a link changes no key")
+def test_a_revoked_links_keys_open_no_later_save(member, top):
+    (top / "f").put(b"public")
+    link = member.links.create(top, follow=True)
+    (kept,) = files_of(member, link.address).values()
+    member.links.revoke(link)
+    (top / "f").put(b"private")
+    with pytest.raises(TenfoldError):
+        kept.read()
+
+
+def test_a_link_has_ended_while_its_folder_is_out_of_its_share(grid, member, top, visitor):
+    (top / "shared/d").mkdir(parents=True)
+    (top / "shared/d/f").put(b"f")
+    (top / "shared").read_cap()
+    address = member.links.create(top / "shared/d", follow=True).address
+    grid.cli("mv", top / "shared/d", top / "d")
+    assert listed(grid, address)["ended"] and not files_of(member, address)
+    assert "This link has ended" in visitor.open(address)

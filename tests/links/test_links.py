@@ -79,7 +79,8 @@ def test_a_followed_folder_is_renewed_by_the_commands_that_change_it(grid, membe
     assert [*files_of(member, address)] == ["e/new"]
     (top / "d").unshare()
     assert [link.has_ended for link in member.links.all() if link.address == address] == [True]
-    assert not files_of(member, address)
+    with pytest.raises(DeletedError):
+        files_of(member, address)
 
 
 def test_a_followed_folder_is_renewed_by_a_synced_folder(grid, member, top, tmp_path):

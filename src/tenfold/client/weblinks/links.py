@@ -17,6 +17,7 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import PathError, finishing, preparing
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.shortages.remnants import delete_even_if_lost, is_lost
+from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.weblinks import contents
 from tenfold.client.weblinks.register import Register, Row
 from tenfold.client.weblinks.renewing import Renewing
@@ -213,7 +214,10 @@ class Links:
                 async with file.snapshot() as version:
                     old = Record.parse(await version.read()).manifest(row.code.key)
             except DeletedError:
-                return
+                return await self._note(row, has_ended=True)
+            if row.followed and await presence(self._member.file(row.followed)) is Presence.DELETED:
+                await file.delete(missing_ok=True)  # It cannot come back, as one in a trash can.
+                continue
             if not row.followed:
                 return await self._note(row, has_ended=not await contents.is_served(self._member, old.files[0].index))
             new, problem = await self._manifest_now(row, row.followed, old)
@@ -244,7 +248,9 @@ class Links:
 
     async def _note(self, row: Row, *, has_ended: bool) -> None:
         if has_ended != row.has_ended and await self._register.update(replace(row, has_ended=has_ended)) and has_ended:
-            log.warning("link %s to %s has ended, since that was removed or has fresh keys", _id(row), row.path)
+            log.warning(
+                "link %s to %s has ended, since that was removed, has fresh keys or was taken back", _id(row), row.path
+            )
 
     async def _living(self) -> list[Row]:
         expired = await self._expired(rows := await self._register.read())

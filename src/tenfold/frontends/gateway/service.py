@@ -32,7 +32,7 @@ RECHECK_S = 2.0
 _IDLE_S = 120.0
 _LINKS_KEPT, _VERSIONS_KEPT, _RUNS_OF_A_LINK, _REPLIES_OF_A_LINK = 512, 32, 16, 128
 _REPLY_BYTES = 1000
-_REVOKED = "The sender has taken this link back, or it has expired."
+_REVOKED = "This link has ended. The sender has taken this link back or no longer shares it, or it has expired."
 
 
 class EndedError(TenfoldError):

@@ -29,7 +29,7 @@ async function counting({ size, parts }, output, doing, use) {
   const tell = (words) => signal.aborted || say(output, `${words} ${sizeText(done)} of ${sizeText(size)}`);
   async function* counted() {
     say(output, doing);
-    for await (const part of parts({ signal, onWait: () => tell("Waiting for the connection. Keep this page open.") })) {
+    for await (const part of parts({ signal, onWait: () => tell(`${doing} Waiting for the connection.`) })) {
       done += part.length;
       tell(doing);
       yield part;
