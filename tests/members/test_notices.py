@@ -45,6 +45,24 @@ async def test_the_next_writer_finishes_a_killed_removal(removal):
         await check_notices_follow_names(home)
 
 
+@pytest.mark.parametrize("removal", ["rm t/d/f", "rm-r t/d", "rm-r t"])
+async def test_what_is_saved_after_a_killed_removal_has_its_name_once_a_writer_has_looked(removal):
+    hidden = 0
+    for steps in itertools.count():
+        home = await Household.make(*TREE, seed=steps)
+        cap = (await home.entries())["t/d/f"].cap
+        await home.run(removal, remover := home.session(steps=steps))
+        named = [path.names async for path, _ in home.session().path(home.top.read_cap()).walk()]
+        is_saved = await takes_saves(home, cap)
+        hidden += is_saved and ("t", "d", "f") not in named
+        await home.entries()
+        assert (await home.files()).get("t/d/f") == ("late" if is_saved else None)
+        await check_notices_follow_names(home)
+        if remover.steps >= 0:
+            break
+    assert hidden
+
+
 @pytest.mark.parametrize("name", REMOVALS)
 async def test_the_next_writer_finishes_a_killed_restore(name):
     async for home in cut_off([*TREE, *REMOVALS[name]], f"restore {name}"):

@@ -1,14 +1,15 @@
 """Removals from a share that fills its owner's quota."""
 
+import asyncio
+
 import pytest
 
 from tenfold.errors import RefusedError
 from tests.sharing.test_removing import office
 from tests.simulation.world import simulated
-from tests.versions.helpers import later, settled
+from tests.versions.helpers import later, moment, settled
 from tests.versions.holding import limit
-
-IS_HELD = pytest.mark.xfail(strict=True, raises=RefusedError, reason="the old copy counts against the ceiling")
+from tests.versions.test_holds import restart_all
 
 
 async def full_office(world, days):
@@ -30,10 +31,40 @@ async def test_a_second_person_can_be_removed_while_the_first_copy_is_held(world
         assert not await one.opened_by_kept_keys()
 
 
-@pytest.mark.parametrize("days", [0, pytest.param(1, marks=IS_HELD)])
+@pytest.mark.parametrize("days", [0, 1])
 @simulated(converges=False)
 async def test_colleagues_go_on_saving_after_a_removal_from_a_share_that_fills_the_quota(world, days):
     olga, ann, bob = await full_office(world, days)
     await olga.remove("home:team", bob)
     await ann.append("team:ledger", "ann")
     assert await olga.read("home:team/ledger") == "team/ledger\nann"
+
+
+@pytest.mark.parametrize("servers", [10, 14])
+def test_colleagues_go_on_saving_after_the_servers_have_restarted_too(servers):
+    @simulated(servers=servers, converges=False)
+    async def run(world):
+        olga, ann, bob = await full_office(world, days=1)
+        await olga.remove("home:team", bob)
+        await settled()
+        await restart_all(world, power=False)
+        for _ in range(3):  # Of more than ten servers, each counts only after a save.
+            await ann.append("team:ledger", "ann")
+            await asyncio.sleep(5)
+
+    run()
+
+
+@simulated(converges=False)
+async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world):
+    olga, _, bob = await full_office(world, days=1)
+    await olga.remove("home:team", bob)
+    await later(world, 1, reviewed=False)
+    before = await olga(moment)
+    await asyncio.sleep(5)
+    with pytest.raises(RefusedError, match="history is full"):
+        for name in "abc":
+            await olga(lambda grid, name=name: grid.path(f"home:team/{name}").put(world.random.randbytes(620_000)))
+    await olga(lambda grid: grid.path("home:team/ledger").remove(final=True))
+    await olga(lambda grid: grid.path("home:team").restore_to(before))
+    assert await olga.read("home:team/ledger") == "team/ledger\n"

@@ -1,4 +1,4 @@
-"""A notice is a save. Whoever saves a revoked member's file takes over its cost, which no removal should do."""
+"""A notice is a save. Whoever edits a revoked member's file takes over its cost, which no removal should do."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.client.directory.errors import InTrashError
 from tenfold.client.directory.trash.emptying import SavedInTrashError
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_7
 from tests.operations.test_quotas import set_quota
 from tests.simulation.machines import outcome
 from tests.simulation.test_giving_way import PART
@@ -93,8 +94,9 @@ async def test_what_a_member_removed_before_being_revoked_is_restored_at_no_cost
 @pytest.mark.parametrize("removed", ["tree", "tree/below/theirs"])
 @simulated(converges=False)
 async def test_emptying_the_trash_restores_a_revoked_members_file_that_was_saved_to_there(world, removed):
+    """While release 0.8.0 may take part, it gets no notice."""
     top, colleague = await household(world)
-    world.amend(revoked=(colleague.identity.signer.key,))
+    world.amend(revoked=(colleague.identity.signer.key,), features=tuple(sorted(FEATURES - {PROTOCOL_7})))
     device, _ = await leave_room(world, 10 * PART)
     root = device.grid.path(top)
     file = await device.run((root / "tree/below/theirs").open())
@@ -106,7 +108,6 @@ async def test_emptying_the_trash_restores_a_revoked_members_file_that_was_saved
     assert (await device.run((await device.run((root / "tree/below/theirs").open())).read())).endswith(b"late")
 
 
-@pytest.mark.xfail(strict=True, reason="posting a notice would take over the file's cost")
 @simulated(converges=False)
 async def test_a_revoked_members_file_refuses_saves_in_a_trash(world):
     top, colleague = await household(world)
@@ -115,3 +116,5 @@ async def test_a_revoked_members_file_refuses_saves_in_a_trash(world):
     file = await device.run((path := device.grid.path(top) / "tree/below/theirs").open())
     await device.run(path.remove())
     assert isinstance(await outcome(device.run(file.append(b"late"))), InTrashError)
+    await device.run(path.restore())
+    assert (await device.run(file.append(b"late"))).offset == 3 * PART

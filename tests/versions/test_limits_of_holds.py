@@ -12,7 +12,6 @@ from tests.versions.test_holds import restart_all
 from tests.versions.test_removed_files import two_days_old
 
 
-@pytest.mark.xfail(strict=True, reason="what has stayed in the trash overnight is held when it gives way")
 @on_device(converges=False)
 async def test_temporary_files_that_are_removed_to_the_trash_are_never_refused(world, grid):
     root, _ = await home(world, grid, 8)

@@ -84,11 +84,11 @@ async def test_a_trash_gets_none(world):
 
 
 @on_device()
-async def test_nor_does_one_whose_files_give_way(world, grid):
+async def test_a_trash_whose_scraps_give_way_gets_no_history(world, grid):
     root, texts, _ = await two_days_old(world, grid, "abc")
     for name, text in texts.items():
-        await (root / name).remove()
         await (root / f"{name}.new").create(text)
+        await (root / f"{name}.new").remove()
     await settled()
     assert len(await root.trash()) < len(texts)
     assert not (await grid.file(trash_cap((await root.entry()).write_cap)).own_header()).history

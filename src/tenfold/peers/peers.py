@@ -17,6 +17,7 @@ from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
 from tenfold.peers.patience import Patience
 from tenfold.peers.strain import Strain
+from tenfold.peers.ways_back import way_back
 from tenfold.peers.window import Window
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
@@ -105,10 +106,11 @@ class Peers:
 
     @contextmanager
     def taking_back(self) -> Iterator[None]:
-        """Meanwhile this device's saves may pass their owner's ceiling: see `server/history/ceiling.py`."""
+        """Around an unsharing, which is a way back. Meanwhile large uploads are frugal with the device's line."""
         self.takings_back += 1
         try:
-            yield
+            with way_back():
+                yield
         finally:
             self.takings_back -= 1
 

@@ -17,6 +17,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
+from tenfold.peers.ways_back import is_way_back, way_back
 from tenfold.protocol.file.offers import Appended, RowChange
 
 SMALL_BYTES = 72 << 10
@@ -95,6 +96,8 @@ class Edit(Struct, eq=False):
     """If this is all that it does, another process of the device may do it: see `siblings.py`."""
     is_handed: bool = False
     """It is such a process's."""
+    is_way_back: bool = field(default_factory=is_way_back)
+    """It may use the owner's second quota, and so may the saves that it makes of other files."""
     progress: Progress | None = None
     queued_at: float = 0.0
     fetching: asyncio.Task[None] | None = None
@@ -180,7 +183,9 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
                 if header.tags and not edit.itself:
                     check_not_replaced(header)
             async with draft.apart() as own:
-                result = await (_while_wanted(edit, own) if len(edits) > 1 else edit.apply(own))
+                with way_back(is_one=edit.is_way_back):
+                    result = await (_while_wanted(edit, own) if len(edits) > 1 else edit.apply(own))
+            draft.is_way_back |= edit.is_way_back
             results.each.append((result, None))
             edit.checking = draft.checking
         except (GeneratorExit, KeyboardInterrupt):

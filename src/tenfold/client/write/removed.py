@@ -6,8 +6,8 @@ A cap does not lead to its file's name, so the file's own header has to say that
 - `MOVED_OUT` holds the key of a verdict. The file is in the trash if that says "done". While it is open, an edit calls
   the move off, so every edit that is confirmed is also in the copy. See `directory/moves/copying_out.py`.
 
-A restore takes both off. A revoked member's file gets no notice, and one that it has does not count: whoever saved
-it to post or lift one would take over its cost.
+A restore takes both off. A revoked member's file keeps its owner meanwhile. Servers of 0.8.0 refuse that, so while
+they may take part such a file gets no notice, and one that it has does not count.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from tenfold.format.statements import Header
 from tenfold.format.verdict import Verdict
 from tenfold.net.host import Host
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.features import PROTOCOL_7
 
 if TYPE_CHECKING:
     from tenfold.client.api.file import File
@@ -40,7 +41,7 @@ Where a round trip is very short, so are the first pauses.
 
 
 def takes_no_notice(cap: Cap, header: Header, roster: Roster) -> bool:
-    return not cap.directory and owner_of(header.deed).key in roster.barred
+    return not cap.directory and owner_of(header.deed).key in roster.barred and PROTOCOL_7 not in roster.features
 
 
 def moved_out_section(cap: WriteCap, verdict: WriteCap, *, lives_on: bool = False) -> bytes:

@@ -17,7 +17,7 @@ PROTOCOL_6 = "protocol-6"
 """Every change of protocol and format in release 0.8.0. It shuts out the servers and devices of earlier releases."""
 
 PROTOCOL_7 = "protocol-7"
-"""The same for release 0.9.0: a council is dropped only with a certificate."""
+"""The same for release 0.9.0: dropping a council takes a certificate, and revoked members' files take notices."""
 
 FEATURES: frozenset[str] = REQUIRED | {PROTOCOL_6, PROTOCOL_7}
 

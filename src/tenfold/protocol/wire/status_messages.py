@@ -266,6 +266,8 @@ class Usage(Message):
     """How much of that no key can erase. It includes what has been replaced within the last minute."""
     newly_held_bytes: tuple[Count, ...] = ()
     """About how much of that was put on hold today and yesterday, since the server's start."""
+    lent_bytes: tuple[Count, ...] = ()
+    """How much of what is held counts against the second quota, and not against the ceiling."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | GetQuota | Leave | Reach

@@ -15,6 +15,8 @@
 6. On more than ten servers the ceiling is audited as quotas are.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
    the file short, needs room for them all.
+8. Of what is held of files that an unsharing has closed, three quarters count against the second quota instead of the
+   ceiling, and at most three quarters of a quota. So saves go on after a person is removed, and ways back keep room.
 
 A file's card says what is promised of it. Until the file is settled, that is estimated from the headers of its saves.
 """
@@ -36,6 +38,7 @@ from tenfold.protocol.file.accounting import OVERDRAFT_BYTES, share_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, Copy, FileState
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.status_messages import Usage
+from tenfold.server.history.closed import ClosedFiles, is_closed
 from tenfold.server.history.lists import SHELVED_RECORD_BYTES, whole_bytes
 from tenfold.server.limits.audit import Audits
 from tenfold.server.serving.shares import Shares
@@ -73,7 +76,9 @@ class Ceiling:
     def __init__(self, shares: Shares, roster: Callable[[], Roster], files_bytes: Callable[[bytes], int]) -> None:
         self._store, self._archive, self._peers = shares.store, shares.store.archive, shares.peers
         self._files_bytes = files_bytes
-        self._audits = Audits(shares.peers, lambda owner: files_bytes(owner) + self.held_bytes(owner), roster, _counted)
+        self.closed = ClosedFiles(shares.store)
+        self._audits = Audits(shares.peers, lambda key: self._all_bytes(key) - self.lent_bytes(key), roster, _counted)
+        self._audits_with_lent = Audits(shares.peers, self._all_bytes, roster, _counted_with_lent)
         self._expected: dict[bytes, _Expected] = {}
         self._expected_held, self._expected_guarded = Counter[bytes](), Counter[bytes]()
         self._changed: dict[int, Counter[bytes]] = {}
@@ -83,10 +88,18 @@ class Ceiling:
 
     async def close(self) -> None:
         await self._audits.close()
+        await self._audits_with_lent.close()
 
     def held_bytes(self, owner: bytes) -> int:
         account = self._archive.accounts.get(owner)
         return (account.held_bytes if account else 0) + self._expected_held[owner]
+
+    def lent_bytes(self, owner: bytes) -> int:
+        """Rule 8."""
+        return self.closed.held_bytes(owner) * 3 // 4
+
+    def _all_bytes(self, owner: bytes) -> int:
+        return self._files_bytes(owner) + self.held_bytes(owner)
 
     def newly_held_bytes(self, owner: bytes) -> int:
         """Today and yesterday."""
@@ -130,7 +143,12 @@ class Ceiling:
             return  # The quota refuses it. Scraps may then give way, and today's are not held.
         growth = min(growth, most - files)
         total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
-        if total <= ceiling and self._fits_the_grid(owner.key, growth + cost.held_bytes + guarded, ceiling):
+        most_lent, added = given * 3 // 4, growth + cost.held_bytes + guarded
+        if (
+            total - min(self.lent_bytes(owner.key), most_lent) <= ceiling
+            and _fits_the_grid(self._audits, owner.key, added, ceiling)
+            and _fits_the_grid(self._audits_with_lent, owner.key, added, ceiling + most_lent)
+        ):
             return
         changed = _worth(base.header) if base and cost.begins_hold else 0
         if not (
@@ -147,16 +165,6 @@ class Ceiling:
 
     def _quota_bytes(self, owner: Pass) -> int:
         return share_bytes(self._peers.groups.book.quota_of(owner.key, owner.quota_bytes))
-
-    def _fits_the_grid(self, owner: bytes, added_bytes: int, ceiling_bytes: int) -> bool:
-        """Rule 6."""
-        try:
-            self._audits.check(owner, added_bytes, ceiling_bytes)
-        except Refusal as refusal:
-            if refusal.reason != Reason.OVER_QUOTA:
-                raise
-            return False
-        return True
 
     def _is_light(self, owner: bytes, quota_bytes: int, changed_bytes: int, guarded_bytes: int) -> bool:
         """Rule 3. A restart forgets the days' sums, so the holds are bounded too."""
@@ -201,6 +209,14 @@ class Ceiling:
     def note_arrival(self, base: Copy, copy: Copy) -> None:
         """A version is charged as it comes. Otherwise any number could pass before the first is called saved."""
         self._expect(base.header, self._cost_of(base, copy), is_new=True)
+        self._count_if_closed(base.header.index, copy.header)
+
+    def _count_if_closed(self, index: bytes, newest: Header | None) -> None:
+        sums = [one for one in (self._archive.card(index), self._expected.get(index)) if one and one.held_bytes]
+        if sums and is_closed(newest):
+            self.closed.note(index, sums[-1].owner, sum(one.held_bytes for one in sums))
+        else:
+            self.closed.note(index, b"", 0)
 
     def _cost_of(self, base: Copy, copy: Copy) -> _Cost:
         day = holding.day_of(copy.header, self._now_s) if copy.day == holding.NOT_YET else copy.day
@@ -245,10 +261,26 @@ class Ceiling:
         for base, copy in pairwise([*anchors, *state.copies]):
             if base.share == copy.share:
                 self._expect(base.header, self._cost_of(base, copy), is_new=False)
+        self._count_if_closed(index, state.newest())
+
+
+def _fits_the_grid(audits: Audits, owner: bytes, added_bytes: int, limit_bytes: int) -> bool:
+    """Rule 6."""
+    try:
+        audits.check(owner, added_bytes, limit_bytes)
+    except Refusal as refusal:
+        if refusal.reason != Reason.OVER_QUOTA:
+            raise
+        return False
+    return True
+
+
+def _counted_with_lent(usage: Usage) -> list[int]:
+    return [sum(usage.used_bytes[:1]) + sum(usage.held_bytes[:1])]
 
 
 def _counted(usage: Usage) -> list[int]:
-    return [sum(usage.used_bytes[:1]) + sum(usage.held_bytes[:1])]
+    return [_counted_with_lent(usage)[0] - sum(usage.lent_bytes[:1])]
 
 
 def _tidies(header: Header) -> bool:

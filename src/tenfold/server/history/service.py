@@ -50,6 +50,8 @@ class History:
 
     def start(self, supervisor: Supervisor) -> None:
         self._tasks = supervisor.start(self.keeper.run(), self.mender.run(), self._erasures.run())
+        if self._archive.size:
+            self._tasks += supervisor.start(self.ceiling.closed.find_all())
 
     async def close(self) -> None:
         await stop(self._tasks)

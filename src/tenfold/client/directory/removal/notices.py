@@ -14,7 +14,8 @@ writer who sees the row does the rest:
 
 A slow session may post notices after a restore, or lift them after another removal. So each looks at the row again
 afterwards, and undoes its work if the name has moved. A save that comes before the notice changes the entry's
-fingerprint, so the entry comes back instead of being deleted (`trash/fingerprints.py`).
+fingerprint, so the entry comes back instead of being deleted (`trash/fingerprints.py`). If its remover had died, it
+comes back as soon as the next writer has posted the notices.
 
 A directory also gets a notice by the very save that discards its names for good, so no reader sees them go without it.
 `model/removal_notices.py` checks these rules.
@@ -66,17 +67,18 @@ async def add(draft: Draft) -> None:
 # ---- Following a name ----
 
 
-async def after_removal(session: Session, holder: Cap, row: Entry) -> list[Entry]:
+async def after_removal(session: Session, holder: Cap, row: Entry, posted: list[Entry] | None = None) -> list[Entry]:
     """For a row that is bound for the trash. The removal stands whether or not this works.
 
-    Returns the files under it that have got no notice because they have another name.
+    Returns the files under it that have got no notice because they have another name. Those that have got one
+    only now are added to `posted`.
     """
     chores, linked = session.chores, list[Entry]()
     if row.counted and not row.name.endswith(How.CLOSED):
         async with chores.posting.setdefault(row.name, asyncio.Lock()):
             if row.name not in chores.posted:
                 with suppress(TenfoldError):
-                    linked = await _follow(session, holder, row, is_trashed=True)
+                    linked = await _follow(session, holder, row, is_trashed=True, posted=posted)
                     chores.note_posted(row.name)
     return linked
 
@@ -134,14 +136,16 @@ def refilling(session: Session, directory: Cap) -> Iterator[None]:
         session.chores.refilling.remove(directory)
 
 
-async def _follow(session: Session, holder: Cap, top: Entry, *, is_trashed: bool) -> list[Entry]:
+async def _follow(
+    session: Session, holder: Cap, top: Entry, *, is_trashed: bool, posted: list[Entry] | None = None
+) -> list[Entry]:
     """Returns what `_post` does, if the entry is in the trash.
 
     Only whoever has brought the name back knows that no freeing has won, and lifts that notice too.
     """
     lifted = (TRASHED, ENDING) if top.is_reopening else (TRASHED,)
     for _ in range(_PASSES):
-        linked = await _post(session, top) if is_trashed else []
+        linked = await _post(session, top, posted) if is_trashed else []
         if not is_trashed:
             await _lift(session, top, *lifted)
         was_trashed, is_trashed = is_trashed, await _is_trashed(Table(session, holder), top)
@@ -198,7 +202,7 @@ async def _lies_in_trash(holder: Table, entry: Entry) -> bool:
 # ---- Posting ----
 
 
-async def _post(session: Session, top: Entry) -> list[Entry]:
+async def _post(session: Session, top: Entry, posted: list[Entry] | None = None) -> list[Entry]:
     """A directory is listed once it takes no new name, so nothing in it is missed. Returns the files with other names.
 
     What has another name lives on. What cannot be saved is passed over. Release 0.7.0 lifts only the notices of
@@ -214,6 +218,8 @@ async def _post(session: Session, top: Entry) -> list[Entry]:
             with suppress(TenfoldError, _Needless):
                 await make_if_new(session, entry)
                 await _edit(session, entry.write_cap, partial(add_notice, entry))
+                if posted is not None:
+                    posted.append(entry)
             if entry.kind is Kind.DIRECTORY:
                 listed[entry.write_cap] = (await Table(session, entry.write_cap).without_moves()).entries
                 return listed[entry.write_cap]
@@ -329,6 +335,7 @@ async def _edit(session: Session, cap: Cap, change: Callable[[Draft], Awaitable[
 
     async def change_file(draft: Draft) -> None:
         draft.stand_for_base()
+        draft.keeps_owner = True
         await change(draft)
 
     async def keep(rows: Rows) -> None:

@@ -27,12 +27,13 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import as_removed_link, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import WriteCap
+from tenfold.peers.ways_back import way_back
 
 ROWS_AT_ONCE = 256
 
 
-async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) -> None:
-    """Afterwards the rows may be dropped."""
+async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) -> list[Entry]:
+    """Afterwards the rows may be dropped. Returns those whose removers had not posted all their notices."""
 
     async def add(batch: list[Entry], trash: Rows) -> None:
         with suppress(NotFoundError), vouched():  # Whoever deleted the directory has seen to its rows.
@@ -54,14 +55,17 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             session.chores.filed.add(directory)
             session.chores.progress += 1
 
-    await each(rows, partial(notices.after_removal, session, directory))
+    posted: dict[Entry, list[Entry]] = {row: [] for row in rows}
+    await each(rows, lambda row: notices.after_removal(session, directory, row, posted[row]))
     are_spare = await each(rows, partial(_uncount_if_spare, session, directory))
     spare = {row.name for row, is_spare in zip(rows, are_spare, strict=True) if is_spare}
     have_left = await each(links := [row for row in rows if row.name in spare], partial(_has_left_trash, session))
     left = {row.name for row, has_left in zip(links, have_left, strict=True) if has_left}
     if rows := [row for row in rows if row.name not in left]:
         filed_us = await session.servers_clock.now_us(directory.index)
-        await together([add_all(), session.trash.note(directory)], 2)
+        with way_back():
+            await together([add_all(), session.trash.note(directory)], 2)
+    return [row for row in rows if posted[row]]
 
 
 def file_after(holder: Holder, row: Entry, delay_s: float) -> Chore:
@@ -69,12 +73,14 @@ def file_after(holder: Holder, row: Entry, delay_s: float) -> Chore:
 
     async def file() -> None:
         await chores.pause(holder.cap, delay_s)
-        async with chores.making.setdefault(trash_cap(holder.cap.write_cap()), asyncio.Lock()):
+        async with chores.making.setdefault(trash_cap(directory := holder.cap.write_cap()), asyncio.Lock()):
             if rows := chores.unfiled.pop(holder.cap, []):
                 holder.session.trash.expire_soon()
-                await file_rows(holder.session, holder.cap.write_cap(), rows)  # Without room, they stay held.
+                late = await file_rows(holder.session, directory, rows)  # Without room, they stay held.
                 for filed in rows:
                     holder.later(filed.name, dropped)
+                for one in late:
+                    chores.start(directory, one.name, partial(holder.session.trash.bring_back_if_saved, directory, one))
 
     chores = holder.session.chores
     chores.unfiled.setdefault(holder.cap, []).append(row)

@@ -2,8 +2,8 @@
 
 1. No save deletes what somebody has removed. It is refused, and the refusal names `tenfold trash empty`.
 2. Only *scraps* give way to a save: temporary files, spent logs, and copies that were made as a precaution.
-3. Apart from any save, a program that keeps running deletes temporary files after an hour, and week-old entries while
-   the quota is nearly full.
+3. Apart from any save, a program that keeps running deletes temporary files after an hour, or soon if scraps have had
+   to give way. It deletes week-old entries while the quota is nearly full.
 
 An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
 anything under it is another member's, is in use, has been saved since its removal, or cannot be read.

@@ -27,22 +27,24 @@ from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
-from tenfold.client.directory.trash.expiring import due_among, expire, seems_due
+from tenfold.client.directory.trash.expiring import bring_back, due_among, expire, is_worked_in, seems_due
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
 from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap, is_temporary
-from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import entry_for, trash_cap
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing
 from tenfold.client.directory.unshare.relinking import notes_cap
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
+from tenfold.peers.ways_back import way_back
 
 log = logging.getLogger(__name__)
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
 _SEARCHED_FOR_USAGE = 64
+_CRAMPED_KEPT_S = 30.0
 
 
 class Member(Session, Protocol):
@@ -77,6 +79,8 @@ class MemberTrash:
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
         self._expired_s = -math.inf
+        self._cramped_until_us, self._is_sweep_due = 0, False
+        """For an hour after scraps have given way, temporary files are deleted soon after their removal."""
         self._making_room = asyncio.Lock()
         self._rooms_made = self._searches = 0
         self._counted_at = -math.inf
@@ -101,6 +105,24 @@ class MemberTrash:
             if entry.name not in {known.name for known in (await listing(self._session, self._list)).entries}:
                 await table.make_and_edit(lambda rows: rows.swap(entry.name, lambda old: old or entry))
             self._noted.add(directory)
+        if self._list and self._now_us() < self._cramped_until_us and not self._is_sweep_due:
+            self._is_sweep_due = True
+            self._session.chores.start(self._list, "", partial(self._sweep_soon, self._list))
+
+    async def _sweep_soon(self, key: WriteCap) -> None:
+        """At a full quota. A temporary file that outlived its program would be held, and add to that every day."""
+        await self._session.chores.pause(key, _CRAMPED_KEPT_S)
+        self._is_sweep_due = False
+        with way_back(is_one=False):
+            await self.expire_temporary(0)
+
+    async def bring_back_if_saved(self, directory: WriteCap, row: Entry) -> None:
+        """For a removal that was cut off before its notices. What has been saved since must not stay out of sight."""
+        name = entry_for(row, directory).name
+        for item in await Walk(self._session).in_trash(Place.of(directory)):
+            is_wanted = item.entry.name == name and await is_worked_in(self._session, item)
+            if is_wanted and await bring_back(self._session, item):
+                log.warning("%r is back, since it was saved to after its removal had been interrupted", item.name)
 
     # ---- Expiring ----
 
@@ -121,14 +143,14 @@ class MemberTrash:
                 with suppress(TenfoldError):
                     await expire_some()
 
-    async def expire_temporary(self) -> None:
+    async def expire_temporary(self, kept_s: int = EXPIRING_EVERY_S) -> None:
         """Servers hold whatever has seen a midnight, so a program's temporary files stay for only an hour or two."""
 
         def is_due(item: Item) -> bool:
-            return is_temporary(item) and item.removed_us < before_us
+            return is_temporary(item) and item.removed_us <= before_us
 
         if self._noted:
-            reach, before_us = await self._reach(0), self._now_us() - EXPIRING_EVERY_S * 10**6
+            reach, before_us = await self._reach(0), self._now_us() - kept_s * 10**6
             chosen = await self._choose(reach, self._session.peers.identity.admission.key, math.inf, is_due)
             await discard(self._session, [*chosen], judged_by=reach)
 
@@ -244,6 +266,7 @@ class MemberTrash:
                 with suppress(TenfoldError):
                     if await self._free(refusal):
                         self._rooms_made, self._served = self._rooms_made + 1, refusal.index
+                        self._cramped_until_us = self._now_us() + EXPIRING_EVERY_S * 10**6
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
         return self._rooms_made != seen
 
