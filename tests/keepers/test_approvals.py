@@ -232,6 +232,16 @@ def test_two_copies_changes_count_together_when_they_are_joined(coop, run):  # n
     assert all(server.take_roster(opened().roster_raw) for server in servers)
 
 
+def test_a_copy_from_before_the_trustees_can_get_their_approval_for_catching_up(coop, run):  # noqa: F811
+    shutil.copytree("cooperative", "other")
+    name_trustees(Path("other"))
+    server = AddressBook(opened("other").roster)
+    coop(*admit(0))
+    coop("approve", *consents(run, coop("catch-up", "other/roster", code=4), 0, 1, 2))
+    coop("catch-up", "other/roster")
+    assert server.take_roster(opened().roster_raw)
+
+
 def test_approving_without_a_request_changes_nothing(coop, run):  # noqa: F811
     name_trustees(folder := Path("cooperative"))
     codes = consents(run, coop(*admit(0), code=4), 0, 1, 2)

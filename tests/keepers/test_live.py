@@ -283,3 +283,13 @@ def test_history_names_an_inherited_member_after_a_succession(coop):
     wait_for(lambda: tenfold("put", "-", "--home", zoe) and (zoe / "listing.json").exists())
     cap = tenfold("put", "-", "--home", zoe, stdin=b"minutes").text
     assert "Zoë" in coop.grid.cli("history", cap).text
+
+
+def test_an_inherited_member_whose_device_is_stolen_is_lent_room(coop):
+    zoe = coop.join("zoe", coop.run("invite", "Zoë", "--quota", "10 MB").text)
+    coop.name_trustees()
+    coop.enrol(coop.grid.home, zoe)
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen"))
+    coop.run("rekey", "Zoë")
+    with Cooperative.open(coop.keeper) as keeper:
+        assert keeper.quota_of(keeper.member("Zoë")) == 30_000_000

@@ -11,6 +11,8 @@ from pathlib import Path
 COUNTED = [sys.executable, __file__]
 UNHURRIED = "UNHURRIED_MOUNT"
 """With this in the environment, a file stays young for an hour."""
+PATIENT = "PATIENT_MOUNT"
+"""With this, it does not soon probe for a late reply. Loopback loses nothing, so probes would only count the load."""
 _COUNTS = struct.Struct("QQ")
 _DESCRIPTOR = 200
 
@@ -23,10 +25,12 @@ def datagram_bytes(pid):
 def main():
 
     from tenfold.client.directory.removal import births
-    from tenfold.net import _sockets
+    from tenfold.net import _sockets, round_trip
 
     if UNHURRIED in os.environ:
         births.MOMENT_US = 3600 * 10**6
+    if PATIENT in os.environ:
+        round_trip._FIRST_PROBE_S = round_trip._PROBE_MARGIN_S = round_trip.MOST_PROBE_S
     with tempfile.TemporaryFile() as file:
         os.dup2(file.fileno(), _DESCRIPTOR, inheritable=False)
     os.truncate(_DESCRIPTOR, _COUNTS.size)

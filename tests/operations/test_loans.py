@@ -44,3 +44,10 @@ def test_a_quota_that_another_copy_of_the_folder_has_set_outranks_a_loan(keeper,
     other.set_quota("Ida", 50)
     other.catch_up(keeper.roster, keeper.book.file())
     assert other.quota_of(other.member("Ida")) == 50
+
+
+@pytest.mark.parametrize(("raised_to", "meanwhile"), [(200, 300), (300, 300), (400, 400)])
+def test_a_raise_for_all_outlasts_a_loan(keeper, monkeypatch, raised_to, meanwhile):
+    keeper.rekey("Ida")
+    assert keeper.raise_quotas(raised_to) == 2
+    assert [idas_quota_after(keeper, days, monkeypatch) for days in (1, 9)] == [meanwhile, raised_to]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenfold.admin.census import Census
 from tenfold.cli.publish import _publish
 from tenfold.config.cooperative import Cooperative
+from tenfold.config.gateway import Sites, sites_in
 from tenfold.errors import RefusedError
 from tests.live_grid import tenfold, wait_for
 from tests.operations.test_cooperative import Member, coop, publish
@@ -133,3 +134,16 @@ def test_of_two_copies_that_publish_at_once_one_is_refused(make_grid, tmp_path, 
     monkeypatch.setattr(Census, "find_rival", look_together)
     assert {type(result) for result in asyncio.run(publish_both())} == {type(None), RefusedError}
     grid.cli("status")
+
+
+@pytest.mark.parametrize("swapped", [False, True])
+@pytest.mark.parametrize("sites", [Sites("https://new.example/", "https://new.example/page/"), None])
+def test_a_gateway_that_only_one_copy_has_changed_outlasts_catching_up(keeper, tmp_path, swapped, sites):  # noqa: F811
+    keeper.name_gateway(Sites("https://old.example/", "https://old.example/page/"))
+    one, other = keeper, copy_of(keeper, tmp_path / "other")
+    one.name_gateway(sites)
+    other.set_quota("Ida", 1)
+    own, grid = (other, one) if swapped else (one, other)
+
+    own.catch_up(grid.roster, grid.roster_raw)
+    assert sites_in(own.roster) == sites

@@ -4,9 +4,15 @@ import contextlib
 import http.client
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from tenfold.cli.status import _page_secret
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import Pass, Role
 from tenfold.grid import ports
+from tenfold.protocol.membership.keepers import Succession
+from tenfold.protocol.membership.roster import Identity, Roster
 from tests.browser import chromium
 from tests.live_grid import tenfold
 from tests.operations.page import HOSTILE_NAME, status_page
@@ -74,3 +80,11 @@ def test_the_page_and_its_metrics_need_the_secret_address(shared_grid):
                 assert connection.getresponse().status == status
     with status_page(shared_grid) as again:
         assert again.path == url.path
+
+
+def test_the_secret_changes_with_a_rekey_and_with_the_keeper():
+    first, second, third, own = (Signer(bytes([number]) * 32) for number in range(4))
+    member, founding = Identity(first, Pass.issue(first, Role.MEMBER, first.key), own=own), Roster(first.key, 1, ())
+    succeeded = replace(founding, successions=(Succession(first.key, 1, second.key, ()),))
+    devices = member, replace(member, device=second), replace(member, device=third)
+    assert len({_page_secret(one, roster) for one in devices for roster in (founding, succeeded)}) == 6

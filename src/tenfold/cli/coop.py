@@ -535,6 +535,9 @@ def _catch_up(arguments: argparse.Namespace) -> None:
             print(
                 f"A server is now listed as: {', '.join(filter(None, _server_row(roster, roster.by_key[server.key])))}."
             )
+    if (sites := sites_in(roster)) != sites_in(own):
+        used = f"the gateway {sites.gateway} and the page {sites.page}" if sites else "no gateway"
+        print(f"Links use {used}, as in the other copy. 'tenfold coop gateway' changes that.")
     for server in grid.servers:
         if server.key in roster.barred - grid.barred:
             print(f"This shuts out {server.name}. If it should stay, run 'tenfold coop recall' before you publish.")

@@ -59,6 +59,8 @@ async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> Non
         raise UnavailableError("too few shares are reachable to read the file")
     if found.bygone:
         raise BygoneError
+    if found.unvouched:
+        raise UnavailableError("the file cannot be read; 'tenfold doctor' says which servers it waits for")
     if found.undecided:
         raise UnavailableError("the file cannot be read; with seven of its servers up, any save usually ends that")
 

@@ -11,15 +11,22 @@ from tenfold.config.records import read_record, write_record
 from tenfold.config.trustees import Request, code_of, fingerprint, read_code
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.protocol.membership.approvals import Approval, Consent, approval_in, needs_approval, objection
-from tenfold.protocol.membership.keepers import QUORUM
+from tenfold.protocol.membership.keepers import QUORUM, Successions
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 REQUEST_FILE = "request.txt"
+ASKED_FILE = "request-trustees.json"
 APPROVAL_FILE = "approval.json"
 
 
 class _Kept(msgspec.Struct):
     approval: Approval
+
+
+class _Asked(msgspec.Struct):
+    """Who must sign the request. A folder that is catching up may be from before they were named."""
+
+    successions: Successions
 
 
 def approved(folder: Path, roster: Roster, parents: Sequence[Roster]) -> Roster:
@@ -39,6 +46,7 @@ def approved(folder: Path, roster: Roster, parents: Sequence[Roster]) -> Roster:
         objections += found
     changes = tuple(_described(roster, server) for server in newest.changed(roster))
     request = Request(Approval.of(roster), changes)
+    write_record(folder / ASKED_FILE, _Asked(roster.successions))
     write_private(folder / REQUEST_FILE, code_of(request).encode() + b"\n")
     raise RefusedError(
         f"nothing was changed: {QUORUM} trustees must approve this, because it {objections[0]}. Send them"
@@ -49,6 +57,8 @@ def approved(folder: Path, roster: Roster, parents: Sequence[Roster]) -> Roster:
 
 def keep_approval(folder: Path, roster: Roster, consents: Sequence[Consent]) -> None:
     """Completes the folder's last request with the trustees' signatures."""
+    if not roster.successions and (folder / ASKED_FILE).exists():
+        roster = replace(roster, successions=read_record(folder / ASKED_FILE, _Asked).successions)
     if not (roster.successions and (folder / REQUEST_FILE).exists()):
         raise BadInputError("no command has asked for the trustees' approval; the one that needs it will say so")
     asked, trustees = read_code(str(folder / REQUEST_FILE), Request).approval, roster.successions[-1].trustees

@@ -316,7 +316,8 @@ class Cooperative:
             sections |= self._noting_former(key, serial, self.roster)
         quotas = {**self.roster.quotas}
         was_invited_here = member.key == Signer(self._seed(Role.MEMBER, member.name)).key
-        is_for_succession = self.roster.term and not (was_invited_here or self._rekeyed_at(self.roster, member.key))
+        is_admitted = was_invited_here or member.inherited or self._rekeyed_at(self.roster, member.key)
+        is_for_succession = self.roster.term and not is_admitted
         if self.book.quotas.belongs_to(self.roster) and not is_for_succession:  # A missing list must not stop this.
             quotas[member.key], note = loans.lend(sections, member.key, self.quota_of(member), int(time.time()))
             sections |= note
@@ -342,11 +343,14 @@ class Cooperative:
     def raise_quotas(self, least_bytes: int) -> int:
         """For everyone who has less, and for those yet to be invited. Returns how many members had less."""
         quotas = {member: least_bytes for member in self.members.all if self.quota_of(member) < least_bytes}
-        if not quotas and least_bytes <= self.usual_quota_bytes:
+        notes = loans.raised(
+            self.roster.sections, {one.key: self.quota_of(one) for one in self.members.all}, least_bytes
+        )
+        if not (quotas or notes) and least_bytes <= self.usual_quota_bytes:
             raise RefusedError("nothing was changed: every member has that much already. To lower quotas, use --table")
         usual = max(least_bytes, self.usual_quota_bytes).to_bytes(8)
-        self.set_quotas(quotas, sections=self.roster.sections | {_USUAL_QUOTA: usual})
-        return len(quotas)
+        self.set_quotas(quotas, sections=self.roster.sections | notes | {_USUAL_QUOTA: usual})
+        return len(quotas) + len(notes)
 
     def revoke(self, *names: str) -> None:
         """All in one roster, or none. It signs for those who are revoked already too: this folder may be outdated."""

@@ -31,6 +31,15 @@ def lend(sections: Mapping[str, bytes], member: bytes, quota_bytes: int, now_s: 
     return lent_bytes, {name: _NOTE.pack(now_s + LOAN_DAYS * DAY_S, own_bytes, lent_bytes)}
 
 
+def raised(sections: Mapping[str, bytes], quotas: Mapping[bytes, int], least_bytes: int) -> dict[str, bytes]:
+    """New notes for the loans that would end below this. `quotas` are those that the members have now."""
+    return {
+        _PREFIX + member.hex(): _NOTE.pack(until_s, least_bytes, lent_bytes)
+        for member, (until_s, own_bytes, lent_bytes) in _notes(sections).items()
+        if own_bytes < least_bytes <= lent_bytes == quotas.get(member)
+    }
+
+
 def end_due(
     sections: Mapping[str, bytes], quota_of: Callable[[bytes], int], now_s: int
 ) -> tuple[dict[bytes, int], dict[str, bytes]]:

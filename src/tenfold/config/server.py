@@ -52,7 +52,13 @@ class ServerFolder(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self.entry, address=f"{host}:{port}")
 
     @property
+    def listed_bytes(self) -> int:
+        """The size that limits growth."""
+        return self.settings.disk_bytes or self.entry.capacity_bytes
+
+    @property
     def disk_bytes(self) -> int:
+        """The most that it stores. Earlier versions keep the room that a roster has lately taken."""
         former = former_bytes(Envelope.open(self.roster_raw).lowerings, self.identity.key, time.time())
         return self.settings.disk_bytes or max(self.entry.capacity_bytes, former or 0)
 

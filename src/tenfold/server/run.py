@@ -103,6 +103,7 @@ async def _serve(
             FolderDisk(settings.data, stalls), folder.disk_bytes, beside, is_own_disk=bool(settings.mount)
         )
         stack.push_async_callback(store.close)
+        store.set_limits(folder.disk_bytes, folder.listed_bytes)
         _check_owner(store, folder)
         opened = _identity_of(settings.data)
         host = Host()
@@ -133,8 +134,10 @@ async def _serve(
                 extra={"data": settings.data},
             )
         server.membership.on_roster(lambda _: _keep_roster(folder, server))
+        server.membership.on_roster(lambda _: _follow_size(folder, server, store))
         if server.membership.roster.serial > folder.roster.serial:  # The key folder is from a backup.
             _keep_roster(folder, server)
+            _follow_size(folder, server, store)
         if settings.metrics:
             from tenfold.server.metrics import serve_metrics
 
@@ -204,6 +207,12 @@ def _identity_of(folder: Path) -> tuple[int, int] | None:
     except OSError:
         return None
     return found.st_dev, found.st_ino
+
+
+def _follow_size(folder: ServerFolder, server: Server, store: Store) -> None:
+    if folder.identity.key in server.membership.roster.by_key:
+        now = replace(folder, roster=server.membership.roster, roster_raw=server.membership.roster_raw)
+        store.set_limits(now.disk_bytes, now.listed_bytes)
 
 
 def _keep_roster(folder: ServerFolder, server: Server) -> None:

@@ -97,7 +97,7 @@ class Reporter:
             roster_mark=membership.roster.mark,
             uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,
-            disk_bytes=store.used_bytes + store.free_bytes,
+            disk_bytes=store.offered_bytes,
             list_bytes=store.row_bytes,
             list_limit_bytes=self._quota.max_row_bytes,
             disk_stalled_ms=int(max(store.stalled_s, membership.guard.stalled_s) * 1000),

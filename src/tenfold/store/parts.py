@@ -271,7 +271,7 @@ class Parts:
         self._admit_growth(growth, is_new=is_new, is_deleted=is_deleted, frees=frees)
 
     def allow_for_a_lowered_limit(self) -> None:
-        """At the start. Small edits get the room that they would have if another program had filled the disk."""
+        """Small edits get the room that they would have if another program had filled the disk."""
         if self.capacity_bytes is not None:
             ballast_bytes = ballast_for(self.packs.size)
             needed_bytes = self.used_bytes + self._due_bytes(ballast_bytes) + ballast_bytes

@@ -26,7 +26,7 @@ from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.quorums import LIARS
-from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM, Source, Verdict, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.history_messages import MAX_LISTED, KeptLacking, MendKept
@@ -75,10 +75,12 @@ class Health(msgspec.Struct, frozen=True):
     earlier: Earlier | msgspec.UnsetType = msgspec.UNSET
     undecided: bool = False
     """Its holders answer, but failed saves have left no version that a read could return."""
+    unvouched: bool = False
+    """The shares are there, but too few servers are up and caught up for a read to know that they are the newest."""
 
     @property
     def is_readable(self) -> bool:
-        return self.shares >= NEEDED_SHARES and not (self.undecided or self.bygone)
+        return self.shares >= NEEDED_SHARES and not (self.undecided or self.unvouched or self.bygone)
 
     def summary(self) -> str:
         if not self.version:
@@ -90,6 +92,8 @@ class Health(msgspec.Struct, frozen=True):
             text += ": a later save may have been lost, so it needs 'tenfold revive'"
         elif self.undecided:
             text += ": an unfinished save keeps it from being read, until absent servers return or it is saved again"
+        elif self.unvouched:
+            text += ": it cannot be read, since too few servers are up and caught up to say which version is current"
         elif self.shares < WRITE_QUORUM:
             text += f": a save needs {WRITE_QUORUM} servers"
         if self.damaged:
@@ -137,18 +141,25 @@ class _Inspection:
             groups.view(inquiry.index), inquiry.counted.values()
         )
         health = Health(shares, servers, chosen.sequence, version_text(chosen), chosen.deleted, damaged, bygone)
-        if shares >= NEEDED_SHARES and not bygone and await self._is_undecided():
-            health = msgspec.structs.replace(health, undecided=True)
+        if shares >= NEEDED_SHARES and not bygone:
+            health = await self._as_a_read_finds(health)
         successor = pointer.successor(chosen, VerifyCap(chosen.index))
         return msgspec.structs.replace(health, successor=successor.index.hex()) if successor else health
 
-    async def _is_undecided(self) -> bool:
-        heard = self.inquiry.heard
-        if all(header.version == recovery.floor_of(heard) for header in recovery.candidates(heard)):
-            return False
-        survey = Survey(self.peers, self.inquiry.index)
+    async def _as_a_read_finds(self, health: Health) -> Health:
+        """A read is tried unless the answers so far would plainly do for one."""
+        inquiry, heard = self.inquiry, self.inquiry.heard
+        is_plain = all(header.version == recovery.floor_of(heard) for header in recovery.candidates(heard))
+        witnesses = len(inquiry.counted)
+        if is_plain and witnesses >= READ_QUORUM and (witnesses == TOTAL_SHARES or await inquiry.are_current()):
+            return health
+        survey = Survey(self.peers, inquiry.index)
         survey.look()
-        return not await survey.decide(NO_VERSION) and survey.choice.header is not None
+        if await survey.decide(NO_VERSION):
+            return health
+        is_undecided = not is_plain and survey.choice.header is not None
+        is_unvouched = not is_undecided and survey.choice.verdict is Verdict.UNAVAILABLE
+        return msgspec.structs.replace(health, undecided=is_undecided, unvouched=is_unvouched)
 
     async def _candidates(self) -> list[Header]:
         """The versions that a read could return, newest first.

@@ -67,11 +67,16 @@ def merged(
         device_keys=dict(device_keys),
         features=tuple(sorted({*own.features, *grid.features})),
         successions=grid.successions or own.successions,
-        sections=noting_repeats(own.sections | grid.sections),
+        sections=noting_repeats(_sections(own, grid, base)),
     )
     return replace(
         roster, ancestors=tuple(sorted(own.line | grid.line)), traced_from=max(own.traced_from, grid.traced_from)
     )
+
+
+def _sections(own: Roster, grid: Roster, base: Roster | None) -> dict[str, bytes]:
+    untouched = {name for name, raw in grid.sections.items() if base and base.sections.get(name) == raw}
+    return own.sections | grid.sections | {name: raw for name, raw in own.sections.items() if name in untouched}
 
 
 def _recalled(base: Roster, by: Roster, other: Roster, earlier: Sequence[Roster]) -> frozenset[bytes]:

@@ -23,7 +23,11 @@ def reserved_bytes(store: Store) -> int:
 
 def check_room(store: Store, added_chunks: int) -> None:
     """For growth. Parts of an upload that are already on disk count as used, so only the latest is still to come."""
-    if store.free_bytes < reserved_bytes(store) + min(added_chunks, MAX_RUN_CHUNKS) * RECORD_BYTES:
+    offered_bytes = store.offered_bytes
+    if (
+        offered_bytes - store.used_bytes
+        < offered_bytes // RESERVED_PART + min(added_chunks, MAX_RUN_CHUNKS) * RECORD_BYTES
+    ):
         raise Refusal(Reason.DISK_FULL, "what is left of this disk is kept for repair")
 
 
@@ -33,13 +37,14 @@ async def prepare(store: Store, state: FileState, header: Header, share: int, sp
     Returns the file's state as it is then.
     """
     wanted_bytes = reserved_bytes(store) + 2 * MAX_RUN_CHUNKS * RECORD_BYTES  # Another part may come first.
-    if store.free_bytes >= wanted_bytes or header.deleted:
+    is_lowered = store.offered_bytes < store.used_bytes + store.free_bytes
+    if (store.free_bytes >= wanted_bytes and not is_lowered) or header.deleted:
         return state
     held = state.held(share)
     holes = await _holes_among(store, held, share, spans) if held else 0
     if held and holes and await _only_moves(store, held, header, share, holes):
         holes = 0
-    if holes or not held or header.chunks > held.chunks:
+    if store.free_bytes < wanted_bytes and (holes or not held or header.chunks > held.chunks):
         with suppress(CrampedError):
             await store.make_room(CrampedError(wanted_bytes))
     if holes:

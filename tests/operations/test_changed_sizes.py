@@ -1,0 +1,37 @@
+"""Running servers follow the sizes that the keeper lists."""
+
+import json
+import os
+
+import pytest
+
+from tests.keepers.test_commands import name_trustees
+from tests.live_grid import LiveGrid, tenfold, wait_for
+
+SMALL_BYTES = 20_000_000
+
+
+@pytest.mark.parametrize("has_trustees", [False, True])
+def test_a_smaller_disk_stops_growth_and_a_larger_one_allows_it_again(tmp_path, has_trustees):
+    def sizes():
+        return [
+            server["disk_bytes"] for server in json.loads(grid.cli("status", "--json", code=None).stdout)["servers"]
+        ]
+
+    def list_all(size):
+        for index in range(10):
+            tenfold("coop", "change", f"server-{index}", "--disk", size, "--dir", cooperative)
+        grid.cli("publish", cooperative / "roster")
+
+    with LiveGrid(tmp_path / "grid") as grid:
+        cooperative = grid.folder / "cooperative"
+        if has_trustees:
+            name_trustees(cooperative)
+        cap = grid.cli("put", "-", stdin=(content := os.urandom(45_000_000))).text
+        list_all("20 MB")
+        wait_for(lambda: max(sizes()) < 2 * SMALL_BYTES)
+        assert b"full" in grid.cli("put", "-", stdin=os.urandom(2_000_000), code=4).stderr
+        assert grid.cli("get", cap).stdout == content
+        list_all("2 GB")
+        wait_for(lambda: min(sizes()) > 10 * SMALL_BYTES)
+        grid.cli("put", "-", stdin=os.urandom(2_000_000))
