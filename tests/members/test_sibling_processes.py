@@ -32,7 +32,7 @@ def home(shared_grid, tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def beside(home, other_home=None):
+async def beside(home, other_home=None, *, never_blocks=True):
     """One file, in a process that has saved it and in a new one. The list gains each edit that the first takes."""
     async with tenfold.connect(home) as first, tenfold.connect(other_home or home) as second:
 
@@ -42,6 +42,7 @@ async def beside(home, other_home=None):
             return saved
 
         own, taken, first.cache.siblings._take = await first.create(b"0123"), [], counted
+        first.cache.siblings.never_blocks = never_blocks
         await own.write(0, b"a")
         yield own, await second.open(own.cap), taken
 
@@ -64,6 +65,25 @@ async def test_appends_of_both_processes_each_land_once_and_in_their_order(home)
         content = await own.read()
         assert [content[stat.offset :][:3] for stat in stats] == [line for _, line in lines] and len(content) == 124
         assert all(earlier.offset < later.offset for earlier, later in zip(stats, stats[2:], strict=False))
+
+
+async def test_a_program_that_may_block_takes_no_edit_between_its_calls(home):
+    async with beside(home, never_blocks=False) as (own, other, taken):
+        await other.append(b"x")
+        assert not taken and await own.read() == b"a123x"
+
+
+async def test_its_own_save_returns_only_once_the_edit_that_it_has_taken_is_answered(home):
+    async def wait_for_the_other(draft):
+        while not any(edit.is_handed for edit in own._saver._line.queue):
+            await asyncio.sleep(0.01)
+        await draft.write(0, b"A")
+
+    async with beside(home, never_blocks=False) as (own, other, taken):
+        handed = asyncio.create_task(other.append(b"x"))
+        await own.edit(wait_for_the_other)
+        assert taken == [b"x"] and not own._finder.cache.siblings._taking
+        assert (await handed).offset == 4
 
 
 async def test_a_copy_of_the_device_folder_hands_nothing_over(home, tmp_path):

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from tests.keepers.test_commands import name_trustees
+from tests.keepers.test_live import Coop
 from tests.live_grid import LiveGrid, tenfold, wait_for
 
 SMALL_BYTES = 20_000_000
@@ -26,7 +26,7 @@ def test_a_smaller_disk_stops_growth_and_a_larger_one_allows_it_again(tmp_path, 
     with LiveGrid(tmp_path / "grid") as grid:
         cooperative = grid.folder / "cooperative"
         if has_trustees:
-            name_trustees(cooperative)
+            Coop(grid, tmp_path).name_trustees()
         cap = grid.cli("put", "-", stdin=(content := os.urandom(45_000_000))).text
         list_all("20 MB")
         wait_for(lambda: max(sizes()) < 2 * SMALL_BYTES)

@@ -16,6 +16,8 @@ from tests.simulation.world import simulated
 class Beside:
     """Gives the asker's process a sibling."""
 
+    never_blocks = True
+
     def __init__(self, asker, taker):
         self._taker, self.taken, asker.device.grid.cache.siblings = taker.device, [], self
 

@@ -37,6 +37,7 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
         logging.basicConfig(format="tenfold: %(message)s")
         with _stopping_cleanly():
             async with connect(arguments.home) as grid:
+                grid.cache.take_edits_while_idle()
                 return await command(grid, arguments)
 
     add_home(parser)

@@ -334,6 +334,7 @@ class Grid(_Twin[grid.Grid]):
             thread = LoopThread()
             stack.callback(thread.close)
             super().__init__(thread, stack.enter_context(_entered(thread, grid.connect(home, timeout_s=timeout_s))))
+            self.twin.cache.take_edits_while_idle()
             self._stack = stack.pop_all()
         atexit.register(self.close)
 

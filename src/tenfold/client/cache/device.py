@@ -45,6 +45,11 @@ class DeviceCache:
         self._count(index, contents)
         return contents
 
+    def take_edits_while_idle(self) -> None:
+        """For a connection whose event loop no member's program can block."""
+        if self.siblings:
+            self.siblings.never_blocks = True
+
     def session(self, index: bytes, read_key: bytes, now_s: float) -> Session:
         """To be put back. A command may have saved the file while a mount or a folder paused, and left its claim."""
         own = self.sessions.take(index)

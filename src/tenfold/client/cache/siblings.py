@@ -14,6 +14,9 @@ Each attempt is thus made under a claim from before a moment at which the asker 
 save that begins after the asker has given up settles the edit. Until its first yes the asker may go on alone. After
 that, a taker that is killed or hangs leaves the outcome unknown.
 
+A program that runs its own event loop may block that between two calls. So it takes an edit only during a save of its
+own to that file, which then returns only once the asker has its answer.
+
 The sockets are in Linux's abstract namespace, so nothing is left behind. Anyone can connect to those, so every message
 is sealed under a key that follows from the device's own.
 """
@@ -30,6 +33,7 @@ from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
 from tenfold.errors import OutcomeUnknownError, TenfoldError
+from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
 from tenfold.peers.timing import LATE_S
 
@@ -132,12 +136,15 @@ class Siblings:
     def __init__(self, secret: bytes, take: Take, now: Callable[[], float]) -> None:
         self.asking: set[str] = set()
         """The caps for which this process has asked. It takes no edit of those, or two could wait for each other."""
+        self.never_blocks = False
+        """Whether the loop is Tenfold's own, so that it can take edits at any time."""
         self._secret, self._take, self._now = secret, take, now
         name = tagged_hash("siblings-name", secret)[:16].hex()
         self._names = [f"\0tenfold-{name}-{slot}" for slot in range(TAKERS)] if sys.platform == "linux" else []
         self._listens_at = now() + SETTLED_S
         self._listener: socket.socket | None = None
-        self._taking: set[asyncio.Task[None]] = set()
+        self._taking: dict[asyncio.Task[None], str] = {}
+        """Each with its edit's cap, once that is known."""
 
     def listen(self) -> None:
         """For a process that is saving."""
@@ -166,7 +173,13 @@ class Siblings:
             listener.close()
             self._listener = None
         if self._taking:
-            await asyncio.wait(self._taking)
+            await asyncio.wait([*self._taking])
+
+    async def finish_taking(self, cap: Cap) -> None:
+        """Before the last save to a file returns to a program that may block."""
+        tasks = [task for task, taken in self._taking.items() if taken in ("", str(cap))]
+        if tasks and asyncio.current_task() not in self._taking:
+            await asyncio.wait(tasks)
 
     async def hand_over(self, edit: PlainEdit, timeout_s: float) -> Saved | None:
         """None if no other process has applied it, or ever will."""
@@ -202,8 +215,8 @@ class Siblings:
         with suppress(OSError):
             connection, _ = self._listener.accept()
             connection.setblocking(False)
-            self._taking.add(task := asyncio.create_task(self._serve(connection)))
-            task.add_done_callback(self._taking.remove)
+            self._taking[task := asyncio.create_task(self._serve(connection))] = ""
+            task.add_done_callback(self._taking.pop)
             task.add_done_callback(lambda _: connection.close())
 
     async def _serve(self, connection: socket.socket) -> None:
@@ -224,6 +237,8 @@ class Siblings:
         talk = _Talk(connection, self._key(own, first[:_NONCE_BYTES]), asks=False)
         if not isinstance(edit := talk.open(first[_NONCE_BYTES:]), PlainEdit) or edit.cap in self.asking:
             return
+        if task := asyncio.current_task():
+            self._taking[task] = edit.cap
         try:
             saved = await self._take(edit, is_wanted)
         except OutcomeUnknownError:

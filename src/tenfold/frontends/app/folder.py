@@ -70,6 +70,7 @@ class RunningFolder:
                     await asyncio.sleep(LOOK_S)
                 # A folder tells its connection which trash to spare and which changes to log, so each has its own.
                 async with connect(self._home) as grid:
+                    grid.cache.take_edits_while_idle()
                     await sync(grid, grid.path(self.place).pinned(self._pin), self.top, self._begin)
             except Exception as error:  # The other folders go on.
                 if (failure := _health_after(error)) != self._failure:
