@@ -239,7 +239,9 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
             " copy"
         )
     if lacking := sum(status.lacks_history for status in statuses if status):
-        yield _note(f"earlier versions have yet to reach {counted(lacking, 'server')}; replace no other disk meanwhile")
+        yield _note(
+            f"shares or history have yet to reach {counted(lacking, 'server')}; replace no other disk meanwhile"
+        )
     if missing := sum(bool(status.missed) for status in statuses if status):
         yield _problem(
             f"some earlier versions cannot be brought to {counted(missing, 'server')}; start any servers that are down,"
@@ -374,7 +376,7 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
     if status.is_caught_up:
         yield _ok("the server runs and has caught up")
     elif status.ready:
-        yield _note("the server runs and counts, but is still fetching earlier versions of files")
+        yield _note("the server runs and counts, but is still fetching shares or earlier versions of files")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
     yield from (_note(f"it is still handing over. {holdup}") for holdup in holdups.owed(status))

@@ -74,7 +74,11 @@ def _own(status: Status) -> Iterator[Metric]:
     losses, unrecoverable = Losses.of([status]), sum(count for _, count in status.unrecoverable)
     yield from _gauges(
         ("ready", "1 once the server has caught up in every group that has its disks.", status.ready),
-        ("lacks_history", "1 until it has the earlier versions that it missed or lost.", status.lacks_history),
+        (
+            "lacks_history",
+            "1 until it has the shares and earlier versions that it missed or lost.",
+            status.lacks_history,
+        ),
         ("leaving", "1 while the server hands its shares over.", status.leaving),
         ("unreachable", "1 while other servers cannot connect to its port.", status.unreachable),
         ("failing_disk", "1 once its disk has lost several shares that it had fetched again.", status.failing_disk),
