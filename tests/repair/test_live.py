@@ -104,7 +104,7 @@ def test_a_verify_cap_repairs_at_once_from_three_shares_and_two_are_reported(mak
     assert check(grid, verify_cap)["shares"] == 2
     assert b"2 of 10 shares" in grid.cli("repair", verify_cap, code=3).stderr
     grid.start(holders[0])
-    grid.cli("repair", verify_cap)
+    assert "10 of 10 shares: it cannot be read" in grid.cli("repair", verify_cap, code=3).text
     report = check(grid, verify_cap)
     assert report["shares"] == 10 and {server["version"] for server in report["servers"]} == {version}
 
