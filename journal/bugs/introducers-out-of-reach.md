@@ -30,3 +30,6 @@ The first guess, that it again forgot its own address, was wrong.
 
 Now losing an introducer begins the gaps anew, and a server that lacks one asks a fellow as soon as heartbeats show it back. Such fellows are asked after the usual candidates, or two liars could keep their places by pretending to restart.
 Sending to the last introducers every 4 s for ever would have mended this test too, but not the case in which the other open server returns.
+
+**The test failed once more in eleven runs, at a load of 220.** The member could not join. The code had been printed while the servers were still starting, so that none answered the keeper, and it again left out both open ones.
+A code that is printed with no word from any server now names ten, which makes it about a quarter longer. The test is `keepers/test_early_invitations.py`. The test of a changed address passed all of the same runs.

@@ -155,7 +155,7 @@ class Command:
     async def check(self, target):
         result = await self._result("check", self.caps[target], "--json")
         health = json.loads(result.stdout)
-        if result.returncode != (0 if health["shares"] >= 3 else 3):
+        if result.returncode != (0 if health["shares"] >= 3 and not health["unvouched"] else 3):
             raise EndingError("wrong", f"check exited with {result.returncode} for {health['shares']} shares")
         return {"health": health}
 

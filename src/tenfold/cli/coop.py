@@ -149,7 +149,7 @@ async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]
             print("No server answered. If some have moved or closed lately, add --status FILE.", file=sys.stderr)
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.learn(moves or [])
-        cooperative.reached = reached
+        cooperative.reached = None if moves is None else reached
         yield cooperative
 
 

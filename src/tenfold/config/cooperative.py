@@ -79,8 +79,8 @@ class Cooperative:
         self.members = Members(members)
         self.book = read_book(path, roster, raw)
         self.ids = MemberIds(roster)
-        self.reached: set[bytes] = set()
-        """If only a few servers have just answered, those. A member's code names one of them."""
+        self.reached: set[bytes] | None = set()
+        """If only a few servers have just answered, those. A member's code names one of them. None if none has."""
         self._signer = signer
 
     @classmethod

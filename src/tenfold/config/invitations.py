@@ -18,6 +18,8 @@ from tenfold.protocol.membership.roster import Key, Roster, ServerEntry, ServerK
 
 CONTACTS = 7
 """A grid with six of any seven servers down is still found."""
+BLIND_CONTACTS = 10
+"""If no server has answered, any of them may be closed. On the smallest grid this is all of them."""
 _NUMERIC = re.compile(r"([\d.]+|\[.*\]):\d+")
 
 
@@ -38,7 +40,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
         return cls(keys, roster=book.file(), moves=moves)
 
     @classmethod
-    def for_member(cls, keys: Keys, book: AddressBook, reached: Container[bytes] = ()) -> "Invitation":
+    def for_member(cls, keys: Keys, book: AddressBook, reached: Container[bytes] | None = ()) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
         contacts = tuple((server.signing_key, server.address) for server in _contacts(keys, book, reached))
         roster = book.roster
@@ -80,22 +82,24 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
         return encode_code(msgspec.msgpack.encode(self))
 
 
-def _contacts(keys: Keys, book: AddressBook, reached: Container[bytes] = ()) -> list[ServerEntry]:
+def _contacts(keys: Keys, book: AddressBook, reached: Container[bytes] | None = ()) -> list[ServerEntry]:
     """Open servers, and first the likeliest to stay: those that have never moved, by name. Each key has its own.
 
     Those that have been `reached` are known to be open, since a new server takes seconds to find out that it is closed.
+    None says that they were asked, and none answered.
     """
 
     def rank(server: ServerEntry) -> tuple[tuple[bool, bool], tuple[bool, bool], bytes]:
         is_closed = bool(introducers_of(server)) or CLOSED in server.handicaps
         has_moved = server.address != book.roster.by_key[server.key].address
         return (
-            (is_closed, server.key not in reached),
+            (is_closed, server.key not in (reached or ())),
             (has_moved, bool(_NUMERIC.fullmatch(server.address))),
             hashlib.sha256(salt + server.key).digest(),
         )
 
     salt = keys.identity().signer.key
     serving = sorted((book.find(one.key) or one for one in book.roster.servers if not one.retired), key=rank)
+    count = BLIND_CONTACTS if reached is None and not book.moves else CONTACTS
     steady = serving[: CONTACTS // 2]  # A server that is long dead has not moved either, so the rest are any.
-    return steady + sorted(serving[len(steady) :], key=lambda server: rank(server)[::2])[: CONTACTS - len(steady)]
+    return steady + sorted(serving[len(steady) :], key=lambda server: rank(server)[::2])[: count - len(steady)]

@@ -20,6 +20,7 @@ from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.kept import Lists
+from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.possession import WHOLE_CHUNKS, Busy, gaps
 from tenfold.peers.survey import Survey
@@ -220,7 +221,20 @@ class _Inspection:
 
 async def check(peers: Peers, index: bytes) -> Health:
     """Bad news is a result, not an error."""
-    return await _Inspection(peers, index).run()
+    return await _with_patience(peers, index, await _Inspection(peers, index).run())
+
+
+async def _with_patience(peers: Peers, index: bytes, health: Health) -> Health:
+    """A read waits for servers that are catching up or taking over, so the verdict on it does too."""
+    patience = Patience(peers.host, peers.timeout_s)
+    while health.unvouched and not patience.spent():
+        if not await peers.groups.refresh(index):
+            await patience.pause()
+        survey = Survey(peers, index)
+        survey.look()
+        if await survey.decide(NO_VERSION):
+            return msgspec.structs.replace(health, unvouched=False)
+    return health
 
 
 async def with_earlier(peers: Peers, index: bytes, health: Health) -> Health:
@@ -279,7 +293,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
             continue
         if not tasks:
             await _mend_history(inspection)
-            return health
+            return await _with_patience(peers, index, health)
         ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
         replies: dict[Source, Message | None] = dict.fromkeys(tasks, Mending())
         deadline = now() + STALL_S + (inspection.header.size if inspection.header else 0) / _SLOWEST_BYTES_S
