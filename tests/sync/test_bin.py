@@ -1,12 +1,14 @@
 """What a folder removes or replaces for the grid's sake goes to its bin, unless the grid can give it back."""
 
 import os
+import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 
 import tenfold
-from tenfold.frontends.sync.acting import following
+from tenfold.frontends.sync.acting import binning, following
 from tenfold.frontends.sync.disk import bin as bins
 from tenfold.frontends.sync.disk import folder
 from tenfold.frontends.sync.disk.replaced import Replaced
@@ -128,6 +130,89 @@ def test_a_running_folder_reports_its_bin_until_the_member_takes_the_file_back(a
     wait_for(lambda: "cannot give back" in a.said)
     a.shell("mv .tenfold-sync/bin/*/letter .")
     wait_for(lambda: on_grid() == FILES and not a.status()["bin"]["files"])
+
+
+def spare_copies(device):
+    return sorted(file.read_bytes() for file in (device / ".tenfold-sync/spare").glob("*"))
+
+
+@pytest.fixture
+def trashed(a, root, synced):
+    (root / "d").remove(recursive=True), (root / "letter").remove(), a.once()
+    assert a.files().keys() == {"other"} and not a.binned() and spare_copies(a) == [b"letter", b"photo"]
+
+
+def test_a_file_goes_to_the_bin_if_its_trash_is_emptied_after_the_folder_has_removed_it(a, live, trashed):
+    a.once()
+    assert not a.binned()
+    live.cli("trash", "empty", a.cap)
+    assert "/letter" in a.once()
+    assert a.binned() == {"d/e/photo": [b"photo"], "letter": [b"letter"]} and not spare_copies(a)
+
+
+def test_a_running_folder_bins_what_an_emptied_trash_had(a, live, trashed):
+    live.cli("trash", "empty", a.cap), a.start()
+    wait_for(lambda: a.binned().keys() == {"d/e/photo", "letter"})
+
+
+async def test_the_spare_copy_of_what_a_trash_has_is_erased_after_a_week(a, trashed, monkeypatch):
+    monkeypatch.setattr(binning, "HIDDEN_S", -1)
+    await a.once_in_process()
+    assert not spare_copies(a) and not a.binned()
+
+
+def test_a_spare_copy_whose_note_is_lost_goes_to_the_bin(a, trashed):
+    a.write({".tenfold-sync/spare/0123": b"unknown"}), a.once()
+    assert a.binned() == {"recovered": [b"unknown"]}
+
+
+def shrink_disk(monkeypatch, device, total):
+    """Only old copies take room on it."""
+
+    def usage(_):
+        files = (file for place in ("bin", "spare") for file in (device / ".tenfold-sync" / place).rglob("*"))
+        return SimpleNamespace(total=total, free=total - sum(file.stat().st_size for file in files if file.is_file()))
+
+    monkeypatch.setattr(shutil, "disk_usage", usage)
+
+
+async def test_on_a_full_disk_a_spare_copy_goes_only_if_the_trash_still_has_it(a, root, trashed, monkeypatch):
+    (root / "letter").restore(), (root / "letter").remove(final=True), shrink_disk(monkeypatch, a, 11)
+    await a.once_in_process()
+    assert a.binned() == {"letter": [b"letter"]} and not spare_copies(a)
+
+
+async def test_a_spare_copy_stays_while_the_grid_does_not_say_whether_it_has_it(a, trashed, monkeypatch):
+    async def fail(*_):
+        raise tenfold.UnavailableError("too few servers answered")
+
+    monkeypatch.setattr(binning, "has_version", fail), shrink_disk(monkeypatch, a, 11)
+    await a.once_in_process()
+    assert spare_copies(a) == [b"letter", b"photo"]
+
+
+def drafts(count):
+    return [bytes([number]) * 10_000 for number in range(count)]
+
+
+@pytest.mark.parametrize(("free_part", "disk_bytes", "kept"), [(binning.FREE_PART, 245_000, 2), (1000, 45_000, 4)])
+async def test_a_readers_bin_gives_up_the_versions_that_history_has(b, root, monkeypatch, free_part, disk_bytes, kept):
+    """To keep to its part of the disk, or else for a fetch."""
+    b.cap, texts = str(root.read_cap()), drafts(7)
+    monkeypatch.setattr(binning, "FREE_PART", free_part), shrink_disk(monkeypatch, b, disk_bytes)
+    for text in texts:
+        (root / "model").put(text)
+        assert not (await b.once_in_process()).problems and b.files() == {"model": text}
+    assert sorted(b.binned()["model"]) == texts[-kept - 1 : -1]
+
+
+async def test_a_bin_that_fills_the_disk_with_last_copies_keeps_them_and_is_named(b, live, root, monkeypatch):
+    b.cap, texts = str(root.read_cap()), drafts(5)
+    shrink_disk(monkeypatch, b, 35_000)
+    for text in texts:
+        (root / "model").put(text), live.cli("history", f"{root.cap()}/model", "--forget")
+        status = await b.once_in_process()
+    assert sorted(b.binned()["model"]) == texts[:3] and str(b / ".tenfold-sync/bin") in status.problems["model"]
 
 
 def take(bin, path, content, **options):

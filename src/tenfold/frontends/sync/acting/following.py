@@ -137,7 +137,8 @@ class Following:
                 cap = now.cap
             else:
                 if not (cap := self._remote.tree.cap_of(was.identity)):
-                    cap, _ = await self._find_removed(path, was.identity)
+                    cap, is_worthless = await self._find_removed(path, was.identity)
+                    kept = Backing(is_last=False, twin=twin) if cap and not is_worthless else kept
                 if cap and (await self._grid.file(cap).stat()).last_change.encode() == version:
                     return kept
                 if not cap and now and await _may_be_renamed_over(self._grid, was):
