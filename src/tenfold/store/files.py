@@ -3,6 +3,7 @@
 The policy is one rule. A copy that leaves its file's state stays for GRACE_S, and for as long as a pin names it.
 Pins, and the copies that they keep, are part of the file's row, so they outlast a restart. But a short pin is in no
 log, so a crash can lose it. A copy from before the start therefore stays until REPIN_S after it, to be pinned again.
+A store with less than a fifth of its room left ends that time early, since saves come first.
 """
 
 from collections import OrderedDict, deque
@@ -185,6 +186,7 @@ class Files:
         self.next_checkpoint = 1
         self._pinned: dict[File, None] = {}
         self._pin_count = 0
+        self.repin_until = REPIN_S
         self.superseded: deque[tuple[float, File, CopyKey]] = deque()
 
     def cached(self, index: bytes) -> File | None:
@@ -266,7 +268,7 @@ class Files:
                 version = versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
             version.copy, version.superseded_at, version.replayable = copy, None, True
         for key in leaving:
-            since = now if versions[key].is_new else max(now, REPIN_S - GRACE_S)
+            since = now if versions[key].is_new else max(now, self.repin_until - GRACE_S)
             versions[key].superseded_at, versions[key].left_day = since, day
             self.superseded.append((since, file, key))
         file.state, file.known = state, True
@@ -308,6 +310,14 @@ class Files:
             if version and version.superseded_at == since and not file.is_pinned(key[0]):
                 del file.versions[key]
                 self.settle(file)
+
+    def end_repinning(self, now: float) -> None:
+        """What was to stay for that gets only the usual grace."""
+        self.repin_until = now
+        for since, file, key in self.superseded:
+            if since > now and (version := file.versions.get(key)) and version.superseded_at == since:
+                version.superseded_at = now
+        self.superseded = deque((min(since, now), file, key) for since, file, key in self.superseded)
 
     def drop_repair_pins(self, now: float) -> bool:
         for file in self._pinned:
