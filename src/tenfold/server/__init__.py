@@ -13,6 +13,7 @@ store's own.
   age in hours.
 - `progress`, `progress/neighbours`: the run and its count of changes to views, and what the fellow holders have signed
   of theirs. These show up an old folder.
+- `left/` and a key: that server has said that it has handed everything over.
 - `absences`: when fellow holders fell silent, for `tenfold status`.
 - `repair/`: the share numbers held in each group, since when a stand-in has waited, versions that their writers coded
   wrongly, and the scrubber's place.

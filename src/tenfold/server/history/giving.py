@@ -271,9 +271,9 @@ class Giver:
 
     def _may_have_shares(self, index: bytes) -> set[bytes]:
         """A retired server that lost its slot before this one has left, or else does its own waiting."""
-        seat, roster = self._membership.seat(index), self._membership.roster
-        later = takewhile(lambda key: key != self._peers.key, seat.former)
-        staying = (key for key in seat.former if key in roster.by_key and not roster.by_key[key].retired)
+        seat, roster, former = self._membership.seat(index), self._membership.roster, self._membership.all_former(index)
+        later = takewhile(lambda key: key != self._peers.key, former)
+        staying = (key for key in former if key in roster.by_key and not roster.by_key[key].retired)
         return {key for key in (*seat.holders, *later, *staying) if key not in roster.barred}
 
     async def _free(self, index: bytes, share: int, view: View, freed: Container[bytes]) -> None:

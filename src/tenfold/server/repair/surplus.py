@@ -135,8 +135,11 @@ class Surplus:
         return self._marks.keys()
 
     def owed_groups(self) -> set[Group]:
-        """Those that would lose something with this disk."""
-        return {mark[0] for mark in self._marks if self._needed.get(mark, True)}
+        """Those that would lose something with this departing server's disk, or have yet to hear that none would."""
+        owed = {mark[0] for mark in self._marks if self._needed.get(mark, True)}
+        owes_nothing = not (owed or self._membership.seats())
+        is_said = self._membership.farewells.is_said(owes_nothing=owes_nothing)
+        return {Group(0, 0)} if owes_nothing and not is_said else owed
 
     def owed_files(self) -> dict[bytes, Holdup]:
         """Of the slots that have moved."""
