@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from tenfold.client.history.revision import UnlistedError
 from tenfold.protocol.file import vouching
-from tenfold.protocol.wire.history_messages import MAX_LISTED, GetKept, Listed
+from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.file.holding import Nights
+from tenfold.protocol.wire.history_messages import MAX_LISTED, GetKept, Listed, MendKept
 from tests.simulation.machines import outcome
 from tests.simulation.test_meddling_servers import answer
 from tests.versions.helpers import contents, later, moment, on_device, settled
@@ -19,11 +21,11 @@ from tests.versions.thieves import Thief, at_midnight
 
 
 async def switch_off(world, file, count):
-    """Stand-ins take their slots."""
+    """Stand-ins take their slots, and an append."""
     await asyncio.sleep(5)
     for server in (away := world.holders(file)[:count]):
         server.kill()
-    await file.touch()
+    await file.append(b"!")
     await settled()
     return away
 
@@ -47,7 +49,7 @@ async def delete(file):
 
 
 @pytest.mark.parametrize("erase", [overwrite_and_forget, delete])
-@pytest.mark.parametrize(("count", "days"), [(4, 1), (6, 1), (4, 3)])
+@pytest.mark.parametrize(("count", "days"), [(1, 1), (4, 1), (6, 1), (4, 3)])
 @on_device(servers=16, converges=False)
 async def test_what_was_erased_on_its_own_day_stays_erased_when_holders_come_back(world, grid, erase, count, days):
     file = await grid.create(b"minutes, with the door code")
@@ -65,16 +67,18 @@ async def test_a_time_after_edits_that_four_holders_missed_overnight_gives_those
     file = await grid.create(b"")
     await file.append(b"one")
     away = await switch_off(world, file, 4)
+    noon = await moment(grid)
     for line in b" two", b" three":
         await later(world, 1 / 144, reviewed=False)
         await file.append(line)
     await later(world, 1 / 144, reviewed=False)
     evening = await moment(grid)
     await next_morning(world, grid, file, away)
+    assert await (await file.revision(at=noon)).read() == b"one!"
     for time in evening, midnight(grid):
-        assert await (await file.revision(at=time)).read() == b"one two three"
+        assert await (await file.revision(at=time)).read() == b"one! two three"
     await file.restore(at=evening)
-    assert await file.read() == b"one two three"
+    assert await file.read() == b"one! two three"
 
 
 @on_device(servers=14, converges=False)
@@ -85,7 +89,7 @@ async def test_a_version_that_was_current_at_one_midnight_of_an_outage_is_held_f
     night = today(grid)
     await overwrite_and_forget(file)
     await next_morning(world, grid, file, away, days=2)
-    assert await held(grid, file, night) == [b"old"]
+    assert await held(grid, file, night) == [b"old!"]
     assert await held(grid, file, night + 1, holders=1) == []
 
 
@@ -187,3 +191,21 @@ async def test_holders_that_adopt_an_erased_version_learn_when_it_was_replaced(w
     assert await (await file.revision(at=before)).read() == b"old"
     if erase is overwrite_and_forget:
         assert await (await file.revision(at=after)).read() == b"minutes"
+
+
+@pytest.mark.parametrize("is_held", [False, True], ids=["for no midnight", "for an earlier one"])
+@on_device(converges=False)
+async def test_a_former_holder_of_release_0_8_0_is_not_kept_waiting_with_outlived_midnights(world, grid, is_held):
+    file = await grid.create(b"old")
+    old, first = await file.own_header(), today(grid) + 1
+    await later(world, is_held, reviewed=False)
+    await overwrite_and_forget(file)
+    await asyncio.sleep(5)
+    await later(world, 2, reviewed=False)
+    (giver, heir, *_), slept = world.holders(file), Nights(first, today(grid))
+    late = Listed(old.sequence, old.id, 0, 0, 0, True, nights=slept, is_only_held=True)
+    answer(giver, GetKept, lambda _, reply: replace(reply, versions=[late]))
+    request = MendKept(file.cap.index, versions=(old.id,), nights=(slept,))
+    reply = await giver.run(giver.server.shares.peers.ask(heir.key, request, 20))
+    assert (reply.verdicts, reply.nights) == ([Custody.WHOLE], (slept,))
+    assert await held(grid, file, today(grid), holders=2) == []

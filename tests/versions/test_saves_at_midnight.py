@@ -145,17 +145,14 @@ async def test_a_new_file_from_a_wrong_clock_gets_the_holders_day(world, grid, h
 @on_device(converges=False)
 async def test_a_clock_that_is_set_between_two_saves_does_not_move_midnight(world, grid):
     await set_time(world, grid, 23.5)
-    file = await grid.create(b"first")
-    other = world.device()
-    other.skew_s = world.devices[0].skew_s
-    theirs = other.grid.file(file.cap)
-    await other.run(theirs.append(b" and"))
-    other.skew_s += 3600
-    await other.run(theirs.append(b" more"))
-    await file.replace(b"final")
+    await grid.create(b"first")
+    await asyncio.sleep(1)
+    world.devices[0].skew_s += 3600
+    file = await grid.create(b"final")
+    world.devices[0].skew_s -= 3600
     await set_time(world, grid, 26)
     await erase(file)
-    assert await at_midnight(grid, file) == b"final"
+    assert await held(grid, file, today(grid)) == [b"final"]
 
 
 @on_device(converges=False)

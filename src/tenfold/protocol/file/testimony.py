@@ -76,12 +76,13 @@ class Testimony:
         """How many servers list it for that midnight."""
         return sum(listed.spans.get(version, NO_NIGHTS).covers(night) for listed in self._lists)
 
+    def outlived_from(self, version: Version) -> int:
+        if (night := self._on_seven.later_from(version)) >= NEVER:
+            return NEVER
+        return max(night, sorted(listed.only_later_from(version) for listed in self._lists)[LIARS])
+
     def until_outlived(self, version: Version, nights: Nights) -> Nights:
         """Those of the midnights at which it was not outlived. A hold that saw no midnight stays as it is."""
-        if nights.first > nights.last or (night := self._on_seven.later_from(version)) > nights.last:
-            return nights
-        if night < NEVER:
-            night = max(night, sorted(listed.only_later_from(version) for listed in self._lists)[LIARS])
-        if night > nights.last or night >= NEVER:
+        if nights.first > nights.last or (night := self.outlived_from(version)) > nights.last or night >= NEVER:
             return nights
         return Nights(nights.first, night - 1) if nights.first < night else NO_NIGHTS

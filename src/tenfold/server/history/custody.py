@@ -10,7 +10,7 @@ from tenfold.protocol.file import vouching
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.holding import NO_NIGHTS, Nights
 from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.history_messages import KeptCustody
+from tenfold.protocol.wire.history_messages import KeptCustody, MendKept
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.history.holds import Holds
 from tenfold.server.history.lists import KeptList
@@ -22,6 +22,19 @@ _MAX_UNCOLLECTED = 1024
 
 Whole = dict[tuple[bytes, int], Nights]
 """By version and share, the midnights of the copies that lack nothing."""
+
+
+def with_outlived(custody: KeptCustody, request: MendKept, outlived: Mapping[bytes, int]) -> KeptCustody:
+    """Counts the midnights at which a version was outlived as taken. Release 0.8.0 would wait for those in vain."""
+    verdicts, taken = custody.verdicts.copy(), list(custody.nights)
+    for at, (version, wanted) in enumerate(zip(request.versions, request.nights, strict=False)):
+        if (night := outlived.get(version)) is None:
+            continue
+        if night <= wanted.first and verdicts[at] is Custody.LACKING:
+            verdicts[at], taken[at] = Custody.WHOLE, wanted
+        elif verdicts[at] is Custody.WHOLE and night - 1 <= taken[at].last < wanted.last:
+            taken[at] = Nights(taken[at].first, wanted.last)
+    return KeptCustody(custody.share, verdicts, tuple(taken))
 
 
 class Custodian:

@@ -44,7 +44,7 @@ from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.compare.feed import tally_of
 from tenfold.server.history.batching import Batches
-from tenfold.server.history.custody import Custodian
+from tenfold.server.history.custody import Custodian, with_outlived
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.digests import Digests
 from tenfold.server.history.holds import SETTLE_S
@@ -413,7 +413,8 @@ class Mender:
         want.is_backlog |= has_sat and result is not Result.THIN and want.shortfall.versions > 0
         if result and has_sat and request.versions:
             excuses = dict.fromkeys(request.versions, await self._excuse(index)) | want.shortfall.declined
-            return await self._custodian.verdicts(index, request.versions, excuses, _REPORT_S) or KeptLacking(0)
+            custody = await self._custodian.verdicts(index, request.versions, excuses, _REPORT_S)
+            return with_outlived(custody, request, want.shortfall.outlived) if custody else KeptLacking(0)
         if result is Result.FAILED and want.futile:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
         if result is not Result.DONE:

@@ -36,7 +36,7 @@ from tenfold.protocol.file.holding import Nights
 from tenfold.protocol.file.keeping import Ending, Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.testimony import Testimony
+from tenfold.protocol.file.testimony import NEVER, Testimony
 from tenfold.server.history.batching import Batches
 from tenfold.server.history.dating import Dating
 from tenfold.server.history.keeper import Keeper
@@ -85,6 +85,8 @@ class Shortfall:
     """The repair of the current version has been waited for in vain."""
     declined: dict[bytes, Custody] = field(default_factory=dict)
     """The versions that its last try chose to do without."""
+    outlived: dict[bytes, int] = field(default_factory=dict)
+    """Those that are only held, with the midnight from which its last try found each outlived."""
 
 
 class _Origin(NamedTuple):
@@ -172,7 +174,7 @@ class Rebuilder:
             await self._read_again(lists)
         needless = await self._intake.decide(lists)
         await self._dating.widen(lists)
-        await self._release_outlived(lists)
+        await self._release_outlived(lists, shortfall)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
@@ -194,24 +196,29 @@ class Rebuilder:
             self._adopt_arrivals(lists, await KeptList.read(self._shares, index))
         return result
 
-    async def _release_outlived(self, lists: VouchedLists) -> None:
+    async def _release_outlived(self, lists: VouchedLists, shortfall: Shortfall) -> None:
         """Rule 5 of `vouching.py`."""
         state, own = await self._store.load(lists.index), await KeptList.read(self._shares, lists.index)
         held = self._holds.unshelved(lists.index)
         whole = {copy.header.version for copy in (*state.copies, *(copy for copy, _ in held)) if not copy.missing}
         whole |= {Version(entry.kept.sequence, entry.kept.id) for entry in own.whole()}
+        versions = *(Kept.of(copy.header, *ending) for copy, ending in held), *(entry.kept for entry in own.entries)
+        nights = ((Version(one.sequence, one.id), one.nights.last) for one in versions if one.nights.last)
+        if any(lists.testimony.denials(*one) > LIARS for one in nights):  # Six answers were enough for all else.
+            await lists.ask_all((*lists.holders.servers, *self._membership.all_former(lists.index)))
         testimony = Testimony(lists.listings.values(), whole)
+        ends = ((one, testimony.outlived_from(testimony.numbered(one))) for one in lists.holds)
+        shortfall.outlived = {one: night for one, night in ends if night < NEVER and one not in lists.offers}
 
         def left(one: Kept) -> Nights:
             return testimony.until_outlived(Version(one.sequence, one.id), one.nights)
 
-        versions = *(Kept.of(copy.header, *ending) for copy, ending in held), *(entry.kept for entry in own.entries)
         if any(left(one) != one.nights for one in versions):
             async with KeptList.changing(self._shares, lists.index) as kept:
                 await self._settler.settle(kept)
                 for entry in kept.entries.copy():
-                    if (nights := left(entry.kept)) != entry.kept.nights:
-                        kept.release(entry, nights)
+                    if (rest := left(entry.kept)) != entry.kept.nights:
+                        kept.release(entry, rest)
                 await kept.tidy(keeping.erased_below(state))
             self._holds.sync_soon()
 
