@@ -8,21 +8,31 @@ T = TypeVar("T")
 
 
 class Signal:
-    """Lets one task sleep until callbacks have made a condition true. It is woken once, not for each of them."""
+    """Lets a task sleep until callbacks have made a condition true. It is woken once, not for each of them."""
 
-    __slots__ = ("_condition", "_future")
+    __slots__ = ("_condition", "_future", "_others")
 
     def __init__(self) -> None:
         self._future: asyncio.Future[bool] | None = None
         self._condition: Callable[[], object] = bool
+        self._others: tuple[Signal, ...] = ()
+        """One for each further task that waits meanwhile, which is rare."""
 
     def check(self) -> None:
         if self._future and not self._future.done() and self._condition():
             self._future.set_result(True)
+        for other in self._others:
+            other.check()
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None) -> bool:
         if condition():
             return True
+        if self._future:
+            self._others += (own := Signal(),)
+            try:
+                return await own.until(condition, timeout_s)
+            finally:
+                self._others = tuple(other for other in self._others if other is not own)
         loop = asyncio.get_running_loop()
         self._condition = condition
         future: asyncio.Future[bool] = loop.create_future()

@@ -11,11 +11,15 @@ from tenfold.peers.gathering import FetchError
 from tenfold.peers.kept import KeptFetcher, Lists
 
 
+class DroppedError(FetchError):
+    pass
+
+
 class Borrower(KeptFetcher):
     """If `records` fails and `unanswered` stays empty, each server has been asked for each copy that it lists."""
 
     def __init__(self, lists: Lists, header: Header) -> None:
-        super().__init__(lists.peers, header, lists.copies()[header.id])
+        super().__init__(lists.peers, header, lists.copies_of(header.id))
         self._lists, self._lenders = lists, list[KeptFetcher]()
         self._pool: AnyVersion | None = None
 
@@ -25,6 +29,8 @@ class Borrower(KeptFetcher):
         try:
             return await super().records(first, count)
         except FetchError:
+            if not self._lenders and await self._lists.is_dropped(self.header.id):
+                raise DroppedError("the holders have dropped this version") from None
             self._lenders = self._lenders or await self._find_lenders()
             # Each is compared with all before it. A thief can add any number, so none may be left out in the end.
             for most in sorted({min(MAX_VERSIONS, len(self._lenders)), len(self._lenders)}):

@@ -27,6 +27,7 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.client.history.reverting import changed_chunks
+from tenfold.client.history.revision import GaveWayError, Revision
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
@@ -177,20 +178,31 @@ async def _kept_under_each_key(session: Session, for_writers: bool, place: tuple
 
 
 async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
-    (keeper, path), found = place, dict[Cap, str]()
+    async def read_changes(step: tuple[Revision, Revision | None]) -> None:
+        rows: list[Entry] = []
+        try:
+            async for pages in changed_chunks(*step):
+                rows += (Entry.parse(key, raw, keeper) for key, raw in items_in(pages))
+        except GaveWayError:
+            versions.remove(step[0])  # The next one is then compared with the one before.
+            return
+        rows += [row for row, _ in await each(filter(is_veiled, rows), partial(judged, session))]
+        done.add(step)
+        for row in *rows, *(row.move.heir for row in rows if row.move and row.move.heir):
+            name = step[0].header.sequence, f"{path}/{row.name.partition(HIDDEN)[0]}".removeprefix("/")
+            for cap in () if row.veiled else row.caps:
+                found[cap] = max(name, found.get(cap, name))
+
+    (keeper, path), found, done = place, dict[Cap, tuple[int, str]](), set[tuple[Revision, Revision | None]]()
     with suppress(NotFoundError), vouched():
         past = session.file(keeper).past._replace(with_expired=True, with_held=True)
         if not keeper.directory:
             return [Former(cap, path, keeper) for cap in await past.replaced()]
         versions = [one for one in await past.own() if one.has_content and not one.is_gone]
-        for version, before in zip(versions, [None, *versions], strict=False):
-            async for pages in changed_chunks(version, before):
-                rows = [Entry.parse(key, raw, keeper) for key, raw in items_in(pages)]
-                rows += [row for row, _ in await each(filter(is_veiled, rows), partial(judged, session))]
-                for row in *rows, *(row.move.heir for row in rows if row.move and row.move.heir):
-                    if not row.veiled:
-                        found |= dict.fromkeys(row.caps, f"{path}/{row.name.partition(HIDDEN)[0]}".removeprefix("/"))
-    return [Former(cap, name, keeper) for cap, name in found.items() if not isinstance(cap, VerifyCap)]
+        while steps := [step for step in zip(versions, [None, *versions], strict=False) if step not in done]:
+            await each(steps, read_changes, _AT_ONCE)
+    by_age = sorted(found.items(), key=lambda item: item[1])
+    return [Former(cap, name, keeper) for cap, (_, name) in by_age if not isinstance(cap, VerifyCap)]
 
 
 async def _outside(session: Session, formers: list[Former], tree: _Tree) -> list[Former]:

@@ -12,9 +12,10 @@ every old version can be fetched.
 - A database's logs come back only if it and they are all of that very time (see `directory/databases.py`).
 """
 
+import asyncio
 import enum
 import hashlib
-from collections import Counter
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -55,6 +56,8 @@ _ONLY_READS = (
 )
 Saved = tuple[str, int, int]
 """An entry's mark, with its file's size and time of saving."""
+
+_MATCHES_A_TURN = 1024
 
 
 class Action(enum.StrEnum):
@@ -314,24 +317,25 @@ class Plan:
 
     async def _match(self) -> None:
         """One old file to one present file, from under the path or from a trash. Its own key and place come first."""
-        way, by_file = [fold(entry.name) for entry in self.top.only], dict[bytes | str, list[Item]]()
+        way, by_file = [fold(entry.name) for entry in self.top.only], _Unmatched()
         unmatched: list[Item] = []
         for item in sorted(await self._present(), key=lambda item: (bool(item.removed_us), -item.removed_us)):
             self._items[spot_of(item)] = item
             keys = [*map(fold, (*item.place.names, item.name))]
             if item.removed_us or keys[: len(way)] == way or (keys[:-1] == way[:-1] and keys[-1] in self._beside):
                 unmatched.append(item)
-                for key in {*_identities(item.entry), *item.entry.was}:
-                    by_file.setdefault(key, []).append(item)
+                by_file.add(item)
         files: dict[Cap | None, Cap | None] = {}
         counts = Counter(old.entry.cap for _, old in self.top.under() if old.entry.counted)
         for terms in [(True, True), (None, True)], [(True, False)], [(False, True)], [(False, False)]:
-            for (parent, old), (own_key, own_place) in product(self.top.under(), terms):
+            for number, ((parent, old), (own_key, own_place)) in enumerate(product(self.top.under(), terms), 1):
+                if not number % _MATCHES_A_TURN:
+                    await asyncio.sleep(0)  # So that a signal ends the command.
+                if old.only or old.match:
+                    continue
                 here = self._items.get((parent.cap or parent.entry.cap, fold(old.entry.name)))
-                for item in [] if old.only else [it for key in _identities(old.entry) for it in by_file.get(key, ())]:
-                    if old.match or spot_of(item) in self.matched or not _is_alike(old.entry, item.entry):
-                        continue
-                    if (own_key and item.entry.cap != old.entry.cap) or (own_place and item is not here):
+                for item in by_file.among(old.entry, [here] if here else []) if own_place else by_file.of(old.entry):
+                    if not _is_alike(old.entry, item.entry) or (own_key and item.entry.cap != old.entry.cap):
                         continue
                     if (item.label and await is_gone(self._session, item)) or await self._is_dangling(old, item.entry):
                         continue
@@ -343,6 +347,8 @@ class Plan:
                     file = item.entry.cap
                     if stands and (not old.entry.counted or files.setdefault(old.entry.cap, file) == file):
                         self.take(old, item)
+                        by_file.remove(item)
+                        break
         await self._match_unshared(unmatched)
         for _, old in list(self.top.under()):
             if old.match and (first := self._entered.get(old.entry.cap)) and not first.match:
@@ -580,6 +586,28 @@ def _share_of(item: Item | None) -> set[Cap | None]:
 def _identities(entry: Entry) -> list[bytes | str]:
     """A file that was saved by renaming has the name's first file among its pointers."""
     return [entry.mark, entry.file_id, entry.name_id, *(cap.index for cap in entry.caps)]
+
+
+class _Unmatched:
+    """The present items that are still free, by their identities. Thousands of equal symlinks have the same."""
+
+    def __init__(self) -> None:
+        self._items = defaultdict[bytes | str, OrderedDict[tuple[Cap, str], Item]](OrderedDict)
+
+    def add(self, item: Item) -> None:
+        for key in {*_identities(item.entry), *item.entry.was}:
+            self._items[key][spot_of(item)] = item
+
+    def remove(self, item: Item) -> None:
+        for key in {*_identities(item.entry), *item.entry.was}:
+            del self._items[key][spot_of(item)]
+
+    def of(self, entry: Entry) -> Iterator[Item]:
+        """In the order in which they were added."""
+        return (item for key in _identities(entry) for item in self._items.get(key, {}).values())
+
+    def among(self, entry: Entry, items: list[Item]) -> Iterator[Item]:
+        return (item for item in items if any(spot_of(item) in self._items.get(key, ()) for key in _identities(entry)))
 
 
 def _is_alike(old: Entry, new: Entry) -> bool:

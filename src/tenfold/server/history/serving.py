@@ -4,8 +4,10 @@ Records leave only closed. A version without history has no openers, so it goes 
 all else that is only held.
 """
 
+import asyncio
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from weakref import WeakValueDictionary
 
 from tenfold.format import chunks
 from tenfold.format.deed import Role
@@ -31,10 +33,14 @@ from tenfold.server.membership import Membership
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 from tenfold.store.archive import Card
+from tenfold.store.shelf import Place
 
 _CACHED_VIEWS = 4, 64
 """Repair reads many versions at once. More than the first number stay only while they are small."""
-_CACHED_ITEMS = 8192
+_CACHED_ITEMS = 8192, 250_000
+"""What counts as small, and what they may have in all. Each takes about 400 bytes."""
+_LARGE_UNDO_BYTES = 1 << 20
+"""Views of more than this are built one at a time."""
 
 
 def _may_see_held(peer: Connection | None, index: bytes, proof: bytes) -> bool:
@@ -56,6 +62,8 @@ class KeptReads:
         self._shares, self._holds, self._archive = shares, holds, shares.store.archive
         self.on_damage: Callable[[bytes], None] = lambda index: None
         self._views: dict[tuple[Card | None, bytes], tuple[KeptList, View]] = {}
+        self._building = WeakValueDictionary[Card, asyncio.Lock]()
+        self._building_large = asyncio.Lock()
 
     async def versions(self, peer: Connection | None, request: GetKept) -> KeptVersions:
         is_behind = self._is_behind(request.index)
@@ -147,18 +155,31 @@ class KeptReads:
         return Hashes(b"".join(map((await view.hashes(request.nodes)).__getitem__, request.nodes)))
 
     async def _view(self, card: Card, version: bytes) -> tuple[Kept, View] | None:
+        """Requests for one file's versions take turns, so each view is built once."""
+        if (card, version) not in self._views:
+            async with self._building.setdefault(card, asyncio.Lock()):
+                if (card, version) not in self._views and not await self._build(card, version):
+                    return None
+        kept, view = self._views[card, version] = self._views.pop((card, version))
+        return (entry.kept, view) if (entry := kept.find(version)) else None
+
+    async def _build(self, card: Card, version: bytes) -> bool:
         views = self._views
-        if not (found := views.pop((card, version), None)):
-            kept = next((kept for (other, _), (kept, _) in views.items() if other == card), None)
-            kept = kept or await KeptList.read(self._shares, card.file)
-            if not (entry := kept.find(version)):
-                return None
-            found = kept, await kept.view(entry)
-            while len(views) >= _CACHED_VIEWS[self._cached_items() < _CACHED_ITEMS]:
-                del views[next(iter(views))]
-        views[card, version] = found
-        entry = found[0].find(version)
-        return (entry.kept, found[1]) if entry else None
+        kept = next((kept for (other, _), (kept, _) in views.items() if other == card), None)
+        kept = kept or await KeptList.read(self._shares, card.file)
+        if not (entry := kept.find(version)):
+            return False
+        undos = (one.undo for one in kept.entries if one.kept.sequence >= entry.kept.sequence)
+        is_large = sum(undo.size for undo in undos if isinstance(undo, Place)) > _LARGE_UNDO_BYTES
+        async with self._building_large if is_large else nullcontext():
+            view = await kept.view(entry)
+        while views and (
+            len(views) >= _CACHED_VIEWS[(items := self._cached_items()) < _CACHED_ITEMS[0]]
+            or items + view.nodes > _CACHED_ITEMS[1]
+        ):
+            del views[next(iter(views))]
+        views[card, version] = kept, view
+        return True
 
     def _cached_items(self) -> int:
         lists = {kept for kept, _ in self._views.values()}

@@ -6,8 +6,11 @@ copies a record. Whatever is read is validated against the version's signed root
 """
 
 import asyncio
+from array import array
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -29,6 +32,8 @@ TIP_LEVEL = 6
 WINDOW_LEVEL = 8
 _LEVELS = 13, WINDOW_LEVEL, 5, 0
 """Those at which two trees are compared. The store has a map for each node of the first, and a block for the third."""
+_HEIGHT = tree.height(chunks.MAX_CHUNKS)
+_LEVEL_BITS = 5
 
 
 class Tip(NamedTuple):
@@ -55,15 +60,17 @@ class Undo(msgspec.Struct, frozen=True, array_like=True):
 
     def tip_over(self, node: Node) -> Node | None:
         """The one that counts."""
-        above = ((level, node[1] >> level - node[0]) for level in range(node[0], tree.height(chunks.MAX_CHUNKS) + 1))
+        above = ((level, node[1] >> level - node[0]) for level in range(node[0], _HEIGHT + 1))
         return next(filter(self.tips.__contains__, above), None)
 
     def places(self) -> list[Place]:
         return [tip.place for tip in self.tips.values() if tip.place]
 
 
-def stacked(undos: Iterable[Undo]) -> Undo:
+def stacked(undos: Sequence[Undo]) -> Undo:
     """The first as an undo of the last one's base."""
+    if len(undos) == 1:
+        return undos[0]
     tips: dict[Node, Tip] = {}
     windows: dict[int, bytes] = {}
     covered = NO_CHUNKS
@@ -180,32 +187,55 @@ class View:
         read: Callable[[Tip], Awaitable[Blob | None]],
     ) -> None:
         self.header = header
-        self.side = Side(header, self.hashes)
         self._share, self._undo, self._anchor, self._read = share, undo, anchor, read
         self._known = {(WINDOW_LEVEL, at): hashed for at, hashed in undo.windows.items()}
-        self._forks: set[Node] = set()
-        """The nodes that have a tip somewhere below them."""
-        for level, at in undo.tips:
-            while level < tree.height(chunks.MAX_CHUNKS) and (level + 1, at >> 1) not in self._forks:
-                level, at = level + 1, at >> 1
-                self._forks.add((level, at))
+        """With the nodes above windows that have been worked out, since each proof needs those again."""
+        self._keys = array("Q", sorted(at << level + _LEVEL_BITS | level for level, at in undo.tips))
+        """The tips by their first chunks, and then by their levels."""
+
+    @property
+    def side(self) -> Side:
+        """It is made anew each time. A cycle would keep a large view until the next full collection."""
+        return Side(self.header, self.hashes)
 
     @property
     def nodes(self) -> int:
         """How many it keeps in memory."""
-        return len(self._undo.tips) + len(self._known) + len(self._forks)
+        return len(self._undo.tips) + len(self._known)
+
+    def _is_fork(self, node: Node) -> bool:
+        """Whether it has a tip somewhere below it."""
+        keys, (first, count) = self._keys, span_of(node)
+        at = bisect_left(keys, first << _LEVEL_BITS)
+        if at < len(keys) and keys[at] < first << _LEVEL_BITS | node[0]:
+            return True
+        at = bisect_left(keys, first + 1 << _LEVEL_BITS, at)
+        return at < len(keys) and keys[at] >> _LEVEL_BITS < first + count
+
+    def _by_tip(self, first: int, count: int) -> dict[Node | None, list[Span]]:
+        """Where these chunks lie. Those under no tip are in the anchor."""
+        lo, hi = (bisect_left(self._keys, at << _LEVEL_BITS) for at in (first, first + count))
+        levels = ((key & (1 << _LEVEL_BITS) - 1, key >> _LEVEL_BITS) for key in self._keys[lo:hi])
+        nodes = {(level, start >> level) for level, start in levels}
+        nodes.update(filter(self._undo.tips.__contains__, ((level, first >> level) for level in range(_HEIGHT + 1))))
+        tips: list[Node | None] = [None] * count
+        for node in sorted(nodes, reverse=True):
+            start, stop = max(span_of(node)[0], first), min(sum(span_of(node)), first + count)
+            tips[start - first : stop - first] = [node] * (stop - start)
+        found: dict[Node | None, list[Span]] = {}
+        for tip, run in groupby(tips):
+            found.setdefault(tip, []).append((first, length := len(list(run))))
+            first += length
+        return found
 
     async def records(self, first: int, count: int) -> tuple[bytes, bytes]:
         """Records and their proof. They are closed if the version has history."""
         validate.check_spans([(first, count)], self.header.chunks)
-        by_tip: dict[Node | None, list[Span]] = {}
-        for at in range(first, first + count):
-            by_tip.setdefault(self._undo.tip_over((0, at)), []).append((at, 1))
         parts: dict[int, bytes] = {}
         lacking: list[Span] = []
-        for node, spans in by_tip.items():
+        for node, spans in self._by_tip(first, count).items():
             try:
-                parts |= await self._parts(node, tree.merge(spans))
+                parts |= await (self._in_blob(node, spans) if node else self._in_anchor(spans))
             except Refusal as refusal:
                 if not (own := ChunkSet.of(refusal.missing) & ChunkSet.of(spans)):
                     raise
@@ -234,7 +264,7 @@ class View:
         while stack:
             if (node := stack.pop()) in self._known:
                 found[node] = self._known[node]
-            elif node in self._forks:
+            elif self._is_fork(node):
                 forks.append(node)
                 stack += _below(node, node[0] - 1)
             else:
@@ -243,22 +273,28 @@ class View:
             found |= await (self._in_tip(top, under) if top else any_hashes(self._anchor and self._anchor.side, under))
         for node in sorted(forks):
             found[node] = _top(map(found.__getitem__, _below(node, node[0] - 1)))
+            if node[0] >= WINDOW_LEVEL:
+                self._known[node] = found[node]
         return {node: found[node] for node in nodes}
 
-    async def _parts(self, node: Node | None, spans: list[Span]) -> dict[int, bytes]:
-        """Records from one tip, or else from the anchor, by the chunk at which each span starts."""
-        parts, stored, first = {}, b"", span_of(node)[0] if node else 0
-        if node and self._undo.tips[node].hash != EMPTY:
-            stored, _, rotten = await self._blob(node)
-            if lacking := ChunkSet.of((first + at, 1) for at in rotten) & ChunkSet.of(spans):
-                raise damaged(*lacking)
-        for start, length in spans:
-            if node or not self._anchor or start >= self._anchor.side.header.chunks:
-                part = stored[(start - first) * RECORD_BYTES : (start - first + length) * RECORD_BYTES]
-            else:
-                part = await self._anchor.records(start, min(length, self._anchor.side.header.chunks - start))
-            parts[start] = part.ljust(length * RECORD_BYTES, b"\0")
-        return parts
+    async def _in_blob(self, node: Node, spans: list[Span]) -> dict[int, bytes]:
+        if self._undo.tips[node].hash == EMPTY:
+            return _cut(b"", 0, spans)
+        (stored, _, rotten), first = await self._blob(node), span_of(node)[0]
+        if rotten and (lacking := ChunkSet.of((first + at, 1) for at in rotten) & ChunkSet.of(spans)):
+            raise damaged(*lacking)
+        return _cut(stored, first, spans)
+
+    async def _in_anchor(self, spans: list[Span]) -> dict[int, bytes]:
+        """Those between scattered edits take one read, unless the anchor lacks some of the edits."""
+        first, stop = spans[0][0], min(sum(spans[-1]), self._anchor.side.header.chunks if self._anchor else 0)
+        try:
+            stored = await self._anchor.records(first, stop - first) if self._anchor and first < stop else b""
+        except Refusal:
+            if len(spans) == 1:
+                raise
+            return {at: part for span in spans for at, part in (await self._in_anchor([span])).items()}
+        return _cut(stored, first, spans)
 
     async def _in_tip(self, top: Node, nodes: list[Node]) -> dict[Node, bytes]:
         if (hashed := self._undo.tips[top].hash) == EMPTY or nodes == [top]:
@@ -273,6 +309,12 @@ class View:
         if not (blob := await self._read(self._undo.tips[node])):
             raise damaged(span_of(node))
         return blob
+
+
+def _cut(stored: bytes, first: int, spans: list[Span]) -> dict[int, bytes]:
+    """Records by the chunk at which each span starts. Those past the end are holes."""
+    places = ((start, (start - first) * RECORD_BYTES, length * RECORD_BYTES) for start, length in spans)
+    return {start: stored[at : at + size].ljust(size, b"\0") for start, at, size in places}
 
 
 def damaged(*spans: Span) -> Refusal:
