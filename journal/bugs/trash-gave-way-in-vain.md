@@ -28,3 +28,8 @@ Two guesses were wrong. Sixty saves around the exact size that the trash could f
 
 **Still open.** Files that history guards give way into it one by one, and its holders may refuse the last after taking the first. Those are then in history instead of the trash, and the save is refused.
 An attempt compared their sizes with what `usage` says is left of the allowance. It refused a save that fits today, since that count includes the versions that would give way. No message tells how much is guarded.
+
+## Since 0.9.0
+
+[Only scraps give way](../room.md), so nothing that somebody removed can go in vain, and giving way into history is gone. The whole count and the order of the servers' checks now protect the scraps.
+Those can still go to a save that is refused after all: if holders count too low, or if the scraps are from before today and history is full.
