@@ -262,6 +262,7 @@ The sections below list every entry.
 - [A second reading against the threat model](security-reading.md)
 - [Promises that had weakened](weakened-promises.md)
 - [The older tests that 0.8.0 changed or removed](tests-replaced-for-0-8.md)
+- [The older tests that 0.9.0 changed or removed](tests-replaced-for-0-9.md)
 - [Old bugs, upgrades and installs, checked for 0.8.0](cases-and-upgrades-of-0.8.0.md)
 
 ## Figures of earlier releases

@@ -6,7 +6,7 @@
 
 **Cause.** A notice is a save, and servers took no save under a revoked member's deed. Whoever posted one would have taken the file's cost over, so it got none.
 
-**Fix.** With `protocol-7`, servers take a save under that deed if it repeats a version that they have. Notices are posted and lifted that way.
+**Fix.** With `protocol-7`, servers take a save under that deed if it repeats a version that they have. Notices are posted and lifted that way. So is the save that settles a refused takeover, whose outcome used to stay unknown.
 
 **Cost.** Release 0.8.0 restored such a file without lifting a notice from before the revocation. If nobody has saved it since, it now refuses saves until `tenfold trash restore PATH`.
 

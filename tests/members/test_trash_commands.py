@@ -182,7 +182,7 @@ def test_taking_over_a_revoked_members_file_waits_for_the_trash_to_be_emptied(sh
     publish(shared_grid)
     wait_for(lambda: former("ls", top, code=None).returncode)
     usage(member)  # That fetches the roster.
-    assert b"'tenfold trash empty'" in member("append", f"{top}/ledger", "-", stdin=b"paid", code=None).stderr
+    assert b"'tenfold trash empty'" in member("append", f"{top}/ledger", "-", stdin=b"paid", code=4).stderr
     assert in_trash(member, top) == ["junk"]
     member("trash", "empty", top)
     member("append", f"{top}/ledger", "-", stdin=b"paid")

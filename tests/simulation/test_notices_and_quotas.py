@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.client.directory.errors import InTrashError
 from tenfold.client.directory.trash.emptying import SavedInTrashError
+from tenfold.errors import RefusedError
 from tenfold.protocol.wire.features import FEATURES, PROTOCOL_7
 from tests.operations.test_quotas import set_quota
 from tests.simulation.machines import outcome
@@ -118,3 +119,14 @@ async def test_a_revoked_members_file_refuses_saves_in_a_trash(world):
     assert isinstance(await outcome(device.run(file.append(b"late"))), InTrashError)
     await device.run(path.restore())
     assert (await device.run(file.append(b"late"))).offset == 3 * PART
+
+
+@simulated(converges=False)
+async def test_an_edit_that_has_no_room_to_take_a_file_over_is_refused_with_a_known_outcome(world):
+    owner = world.device(name="departing")
+    cap = (await owner.run(owner.grid.create(text := world.random.randbytes(3 * PART)))).cap
+    world.amend(revoked=(owner.identity.signer.key,))
+    device, used_bytes = await leave_room(world, PART)
+    assert isinstance(await outcome(device.run(device.grid.file(cap).append(b"paid"))), RefusedError)
+    assert await device.run(device.grid.file(cap).read()) == text
+    assert (await device.run(device.grid.usage())).used_bytes == used_bytes
