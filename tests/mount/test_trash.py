@@ -9,6 +9,7 @@ import sys
 from contextlib import closing
 
 import duckdb
+import fsspec
 import pytest
 
 from tenfold.client.directory.trash import expiring, restoring
@@ -237,6 +238,19 @@ def test_a_file_gets_the_room_of_a_removed_one_once_the_trash_is_emptied_as_the_
     member("trash", "empty", "home:")
     (mount / "new").write_bytes(data)
     assert member("get", "home:new").stdout == data
+
+
+def test_webdav_and_fsspec_name_the_cure_at_a_full_quota(shared_grid, start_dav):  # noqa: F811
+    member = Member(shared_grid, "cramped over HTTP", quota="2 MB")
+    member("alias", "create", "home")
+    member("put", "-", "home:old", stdin=(data := os.urandom(1_500_000)))
+    server = start_dav(member.home, "home:")
+    assert server("DELETE", "old").status == 204
+    reply = server("PUT", "new", data)
+    assert reply.status == 507 and b"tenfold trash empty" in reply.body
+    with pytest.raises(Exception, match="tenfold trash empty"):
+        fsspec.filesystem("tenfold", home=member.home).pipe_file("home:new", data)
+    member("trash", "restore", "home:old")
 
 
 def test_webdav_deletes_to_the_trash(root, dav):  # noqa: F811
