@@ -46,7 +46,8 @@ async def test_the_next_writer_finishes_a_killed_removal(removal):
 
 
 @pytest.mark.parametrize("removal", ["rm t/d/f", "rm-r t/d", "rm-r t"])
-async def test_what_is_saved_after_a_killed_removal_has_its_name_once_a_writer_has_looked(removal):
+@pytest.mark.parametrize("look", [Household.entries, Household.trash])
+async def test_what_is_saved_after_a_killed_removal_has_its_name_once_a_writer_has_looked(removal, look):
     hidden = 0
     for steps in itertools.count():
         home = await Household.make(*TREE, seed=steps)
@@ -55,7 +56,7 @@ async def test_what_is_saved_after_a_killed_removal_has_its_name_once_a_writer_h
         named = [path.names async for path, _ in home.session().path(home.top.read_cap()).walk()]
         is_saved = await takes_saves(home, cap)
         hidden += is_saved and ("t", "d", "f") not in named
-        await home.entries()
+        await look(home)
         assert (await home.files()).get("t/d/f") == ("late" if is_saved else None)
         await check_notices_follow_names(home)
         if remover.steps >= 0:

@@ -30,10 +30,16 @@ from tenfold.format.caps import WriteCap
 from tenfold.peers.ways_back import way_back
 
 ROWS_AT_ONCE = 256
+_RETURN_S = 5.0
+"""The command that has filed an entry may be about to restore it itself."""
 
 
-async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) -> list[Entry]:
-    """Afterwards the rows may be dropped. Returns those whose removers had not posted all their notices."""
+async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) -> None:
+    """Afterwards the rows may be dropped. One that lacked a notice comes back soon, if it has been saved to."""
+
+    async def bring_back(row: Entry) -> None:
+        await session.chores.pause(directory.read_cap(), _RETURN_S)
+        await session.trash.bring_back_if_saved(directory, row)
 
     async def add(batch: list[Entry], trash: Rows) -> None:
         with suppress(NotFoundError), vouched():  # Whoever deleted the directory has seen to its rows.
@@ -65,7 +71,8 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
         filed_us = await session.servers_clock.now_us(directory.index)
         with way_back():
             await together([add_all(), session.trash.note(directory)], 2)
-    return [row for row in rows if posted[row]]
+    for row in filter(posted.get, rows):  # Not as a chore of the directory, which its restorer or emptier would hurry.
+        session.chores.start(directory.read_cap(), row.name, partial(bring_back, row))
 
 
 def file_after(holder: Holder, row: Entry, delay_s: float) -> Chore:
@@ -76,11 +83,9 @@ def file_after(holder: Holder, row: Entry, delay_s: float) -> Chore:
         async with chores.making.setdefault(trash_cap(directory := holder.cap.write_cap()), asyncio.Lock()):
             if rows := chores.unfiled.pop(holder.cap, []):
                 holder.session.trash.expire_soon()
-                late = await file_rows(holder.session, directory, rows)  # Without room, they stay held.
+                await file_rows(holder.session, directory, rows)  # Without room, they stay held.
                 for filed in rows:
                     holder.later(filed.name, dropped)
-                for one in late:
-                    chores.start(directory, one.name, partial(holder.session.trash.bring_back_if_saved, directory, one))
 
     chores = holder.session.chores
     chores.unfiled.setdefault(holder.cap, []).append(row)
