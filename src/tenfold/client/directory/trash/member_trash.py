@@ -28,7 +28,7 @@ from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import bring_back, due_among, expire, is_worked_in, seems_due
-from tenfold.client.directory.trash.fingerprints import take_fingerprint
+from tenfold.client.directory.trash.fingerprints import UNKNOWN, take_fingerprint
 from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap, is_temporary
 from tenfold.client.directory.trash.trashed import entry_for, trash_cap
 from tenfold.client.directory.trees.items import Item, Place
@@ -118,6 +118,8 @@ class MemberTrash:
 
     async def bring_back_if_saved(self, directory: WriteCap, row: Entry) -> None:
         """For a removal that was cut off before its notices. What has been saved since must not stay out of sight."""
+        if row.trash.fingerprint in (0, UNKNOWN):  # Its expiry sees to it.
+            return
         name = entry_for(row, directory).name
         for item in await Walk(self._session).in_trash(Place.of(directory)):
             is_wanted = item.entry.name == name and await is_worked_in(self._session, item)
