@@ -45,10 +45,10 @@ def test_earlier_versions_are_listed_read_and_restored(frozen, an_hour_later):
     assert listed(minutes)[1:] == frozen.versions
 
 
-def test_a_tree_goes_back_to_a_time_before_the_upgrade(frozen, an_hour_later):
+def test_a_tree_goes_back_to_a_time_before_the_upgrade(frozen, an_hour_later, request):
     top = an_hour_later.path("past:")
-    # The removal was finished in the background, with one more version.
-    assert [one.version for one in top.history()][1:] == frozen.directory_versions
+    later = int("0.7.0" in request.node.name)  # That finished the removal in the background, with one more version.
+    assert [one.version for one in top.history()][later:] == frozen.directory_versions
     top.restore_to((top / "minutes").history()[-2].time)
     contents = {entry.name: (top / entry.name).open().read() for entry in top.entries()}
     assert contents == {"minutes": b"second draft", "agenda": b"gone since"}

@@ -94,15 +94,16 @@ def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):
             assert '"error"' not in servers.log(server.index) and "Traceback" not in servers.log(server.index)
 
 
-@pytest.mark.parametrize("frozen", ARCHIVES[-1:], indirect=True, ids=lambda archive: archive.name)
+@pytest.mark.parametrize("frozen", ARCHIVES[-2:], indirect=True, ids=lambda archive: archive.name)
 def test_the_last_releases_grid_opens_whole_once_its_keeper_has_enabled_the_new_feature(frozen):
     cooperative = frozen.folder / "cooperative"
     with LiveGrid(frozen.folder) as servers:
-        assert "Feature protocol-6: off" in servers.cli("status", code=None).text
+        assert "Feature protocol-7: off" in servers.cli("status", code=None).text
         servers.cli("coop", "enable", "--dir", cooperative)
         servers.cli("publish", cooperative / "roster")
         for _ in "running", "restarted":
-            assert "Feature protocol-6: on" in servers.cli("status", code=None).text
+            status = servers.cli("status", code=None).text
+            assert "Feature protocol-6: on" in status and "Feature protocol-7: on" in status
             with tenfold.connect_blocking(servers.home) as grid:
                 read_everything(grid, frozen)
                 assert grid.open(grid.create(b"new").cap).read() == b"new"
