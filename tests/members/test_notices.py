@@ -5,11 +5,14 @@ import itertools
 import pytest
 
 from tenfold.client.directory.errors import InTrashError
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trash.fingerprints import UNKNOWN
 from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import DeletedError, OutcomeUnknownError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
 from tests.members.memory import MemoryFile
+from tests.members.test_keeping_every_name import a_month_later
 
 TREE = "mkdir t/d", "put t/d/f first"
 REMOVALS = {"t/d/f": ["rm t/d/f"], "t": ["rm-r t"], "t/d": ["rm t/d/f", "rm t/d"]}
@@ -51,12 +54,16 @@ async def test_what_is_saved_after_a_killed_removal_has_its_name_once_a_writer_h
     hidden = 0
     for steps in itertools.count():
         home = await Household.make(*TREE, seed=steps)
-        cap = (await home.entries())["t/d/f"].cap
+        directory, cap = [(await home.entries())[name].cap for name in ("t/d", "t/d/f")]
         await home.run(removal, remover := home.session(steps=steps))
         named = [path.names async for path, _ in home.session().path(home.top.read_cap()).walk()]
+        rows = (await Table(home.session(), directory).listing()).hidden
         is_saved = await takes_saves(home, cap)
         hidden += is_saved and ("t", "d", "f") not in named
         await look(home)
+        if any(row.trash.fingerprint == UNKNOWN for row in rows):  # The file was out of the remover's reach.
+            await a_month_later(home)
+            await home.trash()
         assert (await home.files()).get("t/d/f") == ("late" if is_saved else None)
         await check_notices_follow_names(home)
         if remover.steps >= 0:

@@ -24,7 +24,13 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash.trashed import as_removed_link, entry_for, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trash.trashed import (
+    as_removed_link,
+    entry_for,
+    is_bound_for_trash,
+    is_temporary,
+    trash_cap,
+)
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import WriteCap
 from tenfold.peers.ways_back import way_back
@@ -71,6 +77,8 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
         filed_us = await session.servers_clock.now_us(directory.index)
         with way_back():
             await together([add_all(), session.trash.note(directory)], 2)
+    if any(map(is_temporary, rows)):
+        session.trash.note_temporary()
     for row in filter(posted.get, rows):  # Not as a chore of the directory, which its restorer or emptier would hurry.
         session.chores.start(directory.read_cap(), row.name, partial(bring_back, row))
 

@@ -39,11 +39,6 @@ def is_scrap(item: Item) -> bool:
     return bool(item.label and item.label.is_precaution) or item.how is How.SPENT
 
 
-def is_temporary(item: Item) -> bool:
-    """A scrap whose own maker removed it within moments. See `removal/births.py`."""
-    return bool(item.label and item.label.is_precaution) and item.how is How.SPENT
-
-
 def _turn_of(item: Item) -> tuple[bool, int]:
     return not is_scrap(item), item.removed_us
 

@@ -29,7 +29,7 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import bring_back, due_among, expire, is_worked_in, seems_due
 from tenfold.client.directory.trash.fingerprints import UNKNOWN, take_fingerprint
-from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap, is_temporary
+from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap
 from tenfold.client.directory.trash.trashed import entry_for, trash_cap
 from tenfold.client.directory.trees.items import Item, Place
 from tenfold.client.directory.trees.walking import Walk, listing
@@ -105,16 +105,19 @@ class MemberTrash:
             if entry.name not in {known.name for known in (await listing(self._session, self._list)).entries}:
                 await table.make_and_edit(lambda rows: rows.swap(entry.name, lambda old: old or entry))
             self._noted.add(directory)
+
+    def note_temporary(self) -> None:
+        """One has been filed. At a full quota it must not outlive its program, or each day would add to the holds."""
+
+        async def sweep(key: WriteCap) -> None:
+            await self._session.chores.pause(key, _CRAMPED_KEPT_S)
+            self._is_sweep_due = False
+            with way_back(is_one=False):
+                await self.expire_temporary(0)
+
         if self._list and self._now_us() < self._cramped_until_us and not self._is_sweep_due:
             self._is_sweep_due = True
-            self._session.chores.start(self._list, "", partial(self._sweep_soon, self._list))
-
-    async def _sweep_soon(self, key: WriteCap) -> None:
-        """At a full quota. A temporary file that outlived its program would be held, and add to that every day."""
-        await self._session.chores.pause(key, _CRAMPED_KEPT_S)
-        self._is_sweep_due = False
-        with way_back(is_one=False):
-            await self.expire_temporary(0)
+            self._session.chores.start(self._list, "", partial(sweep, self._list))
 
     async def bring_back_if_saved(self, directory: WriteCap, row: Entry) -> None:
         """For a removal that was cut off before its notices. What has been saved since must not stay out of sight."""
@@ -149,7 +152,7 @@ class MemberTrash:
         """Servers hold whatever has seen a midnight, so a program's temporary files stay for only an hour or two."""
 
         def is_due(item: Item) -> bool:
-            return is_temporary(item) and item.removed_us <= before_us
+            return bool(item.label and item.label.is_temporary) and item.removed_us <= before_us
 
         if self._noted:
             reach, before_us = await self._reach(0), self._now_us() - kept_s * 10**6

@@ -57,6 +57,11 @@ class Label(NamedTuple):
     def is_precaution(self) -> bool:
         return self.nonce == PRECAUTION and not self.closed
 
+    @property
+    def is_temporary(self) -> bool:
+        """Its own maker removed it within moments. See `removal/births.py`."""
+        return self.is_precaution and self.how is How.SPENT
+
     def __str__(self) -> str:
         return f"{self.removed_us:014x}{self.nonce:04x}{self.how}"
 
@@ -69,6 +74,11 @@ class Label(NamedTuple):
 
 def is_bound_for_trash(row: Entry) -> bool:
     return row.state is State.HELD and bool(TRASH_LABEL.fullmatch(row.name.partition(HIDDEN)[2]))
+
+
+def is_temporary(row: Entry) -> bool:
+    """For a row that is bound for the trash."""
+    return bool((found := Label.split(row.name.partition(HIDDEN)[2])) and found[0].is_temporary)
 
 
 def row_for(entry: Entry, label: Label, directory: WriteCap, own_us: int = 0) -> Entry:
