@@ -129,6 +129,21 @@ async def test_holds_outlast_a_restart_of_all_servers(world, grid, erase, wait_s
 
 
 @on_device(converges=False)
+async def test_holds_outlast_a_second_crash_after_a_start_that_made_a_checkpoint(world, grid):
+    file, text = await two_days_old(world, grid, history=False)
+    await settled()
+    await delete(world, grid, file)
+    await asyncio.sleep(0.5)
+    with mock.patch("tenfold.store.recovery.note_shortfall", mock.AsyncMock(return_value=True)):
+        for server in world.servers:
+            server.kill(power=True)
+        world.calm()
+        await asyncio.sleep(5)
+    await restart_all(world, power=True)
+    assert await held(grid, file, today(grid)) == [text]
+
+
+@on_device(converges=False)
 async def test_a_restart_after_midnight_holds_nothing_that_was_replaced_before(world, grid):
     file = await grid.create(b"0")
     for number in range(1, 5):

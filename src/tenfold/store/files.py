@@ -119,6 +119,10 @@ class File:
     def is_pinned(self, version_id: bytes) -> bool:
         return any(pinned == version_id for pinned, _ in self.pins)
 
+    def has_on_disk(self, version_id: bytes) -> bool:
+        """For one without pins. A checkpoint leaves it out once it is superseded, even the one that ends a recovery."""
+        return all(version.replayable for key, version in self.versions.items() if key[0] == version_id)
+
     def is_only_held(self, version: Version, now: float, reader: bytes = b"") -> bool:
         """Whether nothing but history keeps it. Its records are still open, so they must not be served as they are.
 
@@ -287,6 +291,8 @@ class Files:
         pin = version_id, holder
         if pin not in file.pins and self._pin_count >= MAX_PINS and _counted([pin]):
             return False
+        if holder.startswith(FOR_HISTORY) and not file.is_pinned(version_id) and not file.has_on_disk(version_id):
+            self.touch(file)
         self._pin_count += pin not in file.pins and _counted([pin])
         file.pins[pin], self._pinned[file] = until, None
         self._hold(file)
