@@ -39,9 +39,10 @@ async def ruined_under_one_slow_clock(world, grid):
     return file
 
 
-@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("restarts", "deaf"), [(False, 0), (True, 0), (False, 5)])
 @on_device(converges=False, group_bits=0)
-async def test_servers_that_have_left_cast_no_doubt_on_a_midnight(world, grid, restarts):
+async def test_servers_that_have_left_cast_no_doubt_on_a_midnight(world, grid, restarts, deaf):
+    world.hold(Farewell, targets=world.servers[4 : 4 + deaf])
     await retire_four(world)
     for server in world.servers[4:] * restarts:
         server.kill(power=True)

@@ -108,6 +108,8 @@ class KeptVersions(Message):
     arrivals: Annotated[tuple[tuple[int, Amount], ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
     """The signed times that were far out when their saves came, each with how many seconds ago that was."""
     current: Annotated[tuple[Current, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
+    left: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_FORMER)] = ()
+    """The former holders whose farewells it has heard. A server that was off has missed those."""
 
 
 class KeptOfFiles(Message):

@@ -28,6 +28,7 @@ from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lists import KeptList
 from tenfold.server.history.mending import ANSWER_S
+from tenfold.server.history.moving import Moving
 from tenfold.server.history.timekeeping import sure_date_s
 from tenfold.server.history.vouched_lists import VouchedLists
 from tenfold.server.membership import Membership
@@ -55,9 +56,9 @@ class Giver:
     """`on_gap` hears of a file whose shelf has come free for the share of this server's own slot."""
 
     def __init__(
-        self, shares: Shares, membership: Membership, keeper: Keeper, on_gap: Callable[[bytes], object]
+        self, shares: Shares, membership: Membership, keeper: Keeper, moving: Moving, on_gap: Callable[[bytes], object]
     ) -> None:
-        self._on_gap = on_gap
+        self._moving, self._on_gap = moving, on_gap
         self.freed = 0
         """How many versions."""
         self._shares, self._membership = shares, membership
@@ -66,7 +67,8 @@ class Giver:
 
     async def files(self, group: Group) -> dict[bytes, set[int]]:
         """Those with earlier versions here, even if they are deleted, each with the share numbers of those."""
-        found = {card.file: {card.share} async for card in self._archive.cards(group.lo, group.hi)}
+        self._moving.count(group, cards := [card async for card in self._archive.cards(group.lo, group.hi)])
+        found = {card.file: {card.share} for card in cards}
         return found | {index: self.shares(index) for index in filter(group.holds, self._store.superseded())}
 
     def shares(self, index: bytes) -> set[int]:
@@ -251,7 +253,7 @@ class Giver:
             VouchedLists(self._peers, index),
         )
         await lists.ask_all(key for key in roster.by_key if key not in roster.barred and roster.has_sat(key, group))
-        return lists, len(self._may_have_shares(index) - {*lists.clocks_s, self._peers.key})
+        return lists, len(self._may_have_shares(index) - {*lists.clocks_s, *lists.left, self._peers.key})
 
     async def _fates(self, index: bytes, view: View, verdicts: dict[bytes, Custody]) -> dict[bytes, Fate]:
         current = {copy.header.id for copy in (await self._store.peek(index)).copies}

@@ -13,6 +13,7 @@ from tenfold.server.history.erasures import Erasures
 from tenfold.server.history.giving import Giver
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.mending import Mender
+from tenfold.server.history.moving import Moving
 from tenfold.server.history.serving import KeptReads
 from tenfold.server.history.space import Space
 from tenfold.server.membership import Membership
@@ -26,12 +27,13 @@ class History:
     def __init__(
         self, shares: Shares, membership: Membership, connections: Connections, files_bytes: Callable[[bytes], int]
     ) -> None:
-        space = Space(shares, lambda: membership.roster, files_bytes)
+        self.moving = Moving(membership)
+        space = Space(shares, lambda: membership.roster, files_bytes, self.moving.kept_bytes)
         self.ceiling = space.ceiling
         self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
         self.reads = KeptReads(shares, membership, self.keeper.holds, self.mender.is_behind_with)
-        self.giver = Giver(shares, membership, self.keeper, self.mender.want)
+        self.giver = Giver(shares, membership, self.keeper, self.moving, self.mender.want)
         self._erasures = Erasures(shares.peers, membership)
         self.keeper.intake.on_erasure, self.reads.on_damage = self._erasures.note, self.mender.suspect
         self.keeper.intake.on_late = self.mender.note_late

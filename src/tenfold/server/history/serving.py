@@ -96,7 +96,8 @@ class KeptReads:
         arrivals = self._holds.arrivals.get(request.index, {}) | kept.stored.arrivals
         ages = tuple((time_us, now_s - at_s) for time_us, at_s in arrivals.items() if at_s <= now_s)
         current = tuple(Current(*c.header.version, c.share, c.day) for c in state.copies[: MAX_LISTED * with_held])
-        return KeptVersions(versions[:MAX_LISTED], max(0, now_s), is_behind, former, ages[:MAX_LISTED], current)
+        left = self._membership.left(request.index) if with_held else ()
+        return KeptVersions(versions[:MAX_LISTED], max(0, now_s), is_behind, former, ages[:MAX_LISTED], current, left)
 
     async def headers(self, peer: Connection | None, request: GetKeptHeaders) -> KeptHeaders:
         state, held, kept = await self._all(request.index)
