@@ -163,6 +163,15 @@ async def test_a_key_in_the_versions_that_stay_is_found_although_others_are_drop
         await inbox.cap()
 
 
+@on_device(converges=False)
+async def test_the_version_that_was_current_at_a_listing_can_be_read_after_it_has_been_replaced(world, grid):
+    file = await grid.create(text := world.random.randbytes(2_000_000))
+    (current,) = await file.history()
+    await file.replace(b"new")
+    await asyncio.sleep(20)
+    assert await current.read() == text
+
+
 @pytest.mark.parametrize("is_moved", [False, True], ids=["in place", "moved"])
 @on_device(converges=False)
 async def test_matching_equal_symlinks_takes_a_few_steps_for_each(world, grid, is_moved):

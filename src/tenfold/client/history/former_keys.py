@@ -200,7 +200,7 @@ async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
             return [Former(cap, path, keeper) for cap in await past.replaced()]
         versions = [one for one in await past.own() if one.has_content and not one.is_gone]
         while steps := [step for step in zip(versions, [None, *versions], strict=False) if step not in done]:
-            await each(steps, read_changes, _AT_ONCE)
+            await each(steps[::-1], read_changes, _AT_ONCE)
     by_age = sorted(found.items(), key=lambda item: item[1])
     return [Former(cap, name, keeper) for cap, (_, name) in by_age if not isinstance(cap, VerifyCap)]
 
