@@ -2,15 +2,20 @@
 
 import asyncio
 import random
+from contextlib import suppress
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from tenfold.client.history.revision import UnlistedError
+from tenfold.format.sections import Tag
+from tenfold.peers.days import Days
 from tenfold.protocol.file import vouching
 from tenfold.protocol.file.handing import Custody
-from tenfold.protocol.file.holding import Nights
+from tenfold.protocol.file.holding import Nights, day_section
 from tenfold.protocol.wire.history_messages import MAX_LISTED, GetKept, Listed, MendKept
+from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.test_meddling_servers import answer
 from tests.versions.helpers import contents, later, moment, on_device, settled
@@ -209,3 +214,69 @@ async def test_a_former_holder_of_release_0_8_0_is_not_kept_waiting_with_outlive
     reply = await giver.run(giver.server.shares.peers.ask(heir.key, request, 20))
     assert (reply.verdicts, reply.nights) == ([Custody.WHOLE], (slept,))
     assert await held(grid, file, today(grid), holders=2) == []
+
+
+@on_device(servers=16, converges=False)
+async def test_holders_that_catch_up_within_minutes_do_not_lengthen_an_erased_versions_life(world, grid):
+    file = await grid.create(b"old")
+    await later(world, 1, reviewed=False)
+    for server in (away := world.holders(file)[:6]):
+        server.kill()
+    await settled()
+    await file.replace(b"new")
+    await asyncio.sleep(3)
+    then = await moment(grid)
+    await asyncio.sleep(120)
+    for server in away:
+        server.start()
+    for _ in range(2):
+        await settled()
+    await file.replace(b"noise")
+    await file.forget_history()
+    await settled()
+    with pytest.raises(UnlistedError):
+        await file.revision(at=then)
+
+
+@on_device(converges=False)
+async def test_refilled_holders_learn_the_midnights_of_a_file_that_has_signed_a_day_far_ahead(world, grid):
+    with mock.patch.object(Days, "to_sign", lambda *_: today(grid) + 9):
+        file = await grid.create(b"old")
+    await later(world, 2, reviewed=False)
+    for first in 0, 3, 6:
+        await empty_and_wait(grid, world.servers[first : first + 3])
+    await overwrite_and_forget(file)
+    assert await (await file.revision(at=midnight(grid))).read() == b"old"
+
+
+async def passed_over_after_midnight(world, grid):
+    """A save lies on four holders, which are off at midnight. The file goes on from the version before."""
+    file = await grid.create(b"saved")
+    await asyncio.sleep(5)
+    base, hand = await file.own_header(), Hand(world, file)
+    failed = hand.sign(base, b"FAILED", saved=base.version, sections={Tag.DAY: day_section(today(grid))})
+    world.history.calls.pop()
+    world.isolate(hand.device, *(away := hand.holders[:4]))
+    for server in away:
+        await hand.send(failed, server)
+    await asyncio.sleep(0.5)
+    for server in away:
+        server.kill()
+    world.network.heal()
+    await settled()
+    await set_time(world, grid, 24 + 6)
+    for line in b" and", b" more":
+        await file.append(line)
+    await next_morning(world, grid, file, away, days=0)
+    return file
+
+
+@pytest.mark.parametrize("is_erased", [False, True], ids=["kept", "erased"])
+@on_device(servers=14, converges=False)
+async def test_a_save_that_only_four_absent_holders_took_is_not_given_for_midnight(world, grid, is_erased):
+    file = await passed_over_after_midnight(world, grid)
+    if is_erased:
+        await overwrite_and_forget(file)
+    with suppress(UnlistedError):
+        if await (await file.revision(at=midnight(grid))).read() != b"saved":
+            pytest.fail("midnight gives a save that never took effect")

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tenfold.client.directory.renames import pointers
 from tenfold.client.history.revision import UnlistedError
+from tenfold.errors import OutcomeUnknownError
 from tenfold.format.sections import Tag
 from tenfold.protocol.file import holding
 from tenfold.protocol.file.holding import NOT_YET
@@ -17,6 +18,7 @@ from tests.simulation.machines import outcome
 from tests.simulation.test_twins import LARGE
 from tests.versions.helpers import contents, later, on_device, settled, tree
 from tests.versions.holding import held, set_time, today
+from tests.versions.test_mending import empty_and_wait
 from tests.versions.test_restoring_held import midnight
 
 
@@ -202,3 +204,28 @@ async def test_a_cap_finds_midnights_version_although_a_save_by_renaming_was_hal
     await root.remove(recursive=True, final=True)
     await settled()
     assert await at_midnight(grid, file) == b"third"
+
+
+@pytest.mark.parametrize(("up", "lost"), [(3, 0), (4, 1), (6, 3)])
+@pytest.mark.parametrize("is_overnight", [False, True], ids=["back that day", "back the next"])
+@on_device(seeds=range(2), converges=False)
+async def test_a_save_that_an_outage_cut_off_is_held_once_reads_give_it(world, grid, up, lost, is_overnight):
+    file = await grid.create(b"first")
+    await file.replace(b"old")
+    await asyncio.sleep(1)
+    for server in world.servers[up:]:
+        server.pause()
+    assert isinstance(await outcome(file.replace(b"new")), OutcomeUnknownError)
+    for server in world.servers[up:]:
+        server.kill()
+    await later(world, is_overnight, reviewed=False)
+    world.calm()
+    await settled()
+    reader = world.device()
+    assert await reader.run(reader.grid.file(file.cap.read_cap()).read()) == b"new"
+    await later(world, 1, reviewed=False)
+    await empty_and_wait(grid, world.servers[:lost])
+    await settled()
+    assert await at_midnight(grid, file) == b"new"
+    await erase(file)
+    assert await at_midnight(grid, file) == b"new"

@@ -21,7 +21,7 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.file import holding
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
 from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
-from tenfold.protocol.file.testimony import Listing, Testimony
+from tenfold.protocol.file.testimony import Listing
 from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.history_messages import Listed
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
@@ -85,6 +85,11 @@ class HeldLists(Lists):
     def is_only_held(self, version: bytes) -> bool:
         listers = self.offers[version].by_server.values()
         return 2 * sum(listed.is_only_held for listed in listers) > len(listers)
+
+    def was_built_on(self, header: Header) -> bool:
+        """Whether four saw a child of it replace it. That shows even after the child has been erased."""
+        listers = self.offers[header.id].by_server.values() if header.id in self.offers else ()
+        return sum(listed.is_seen for listed in listers) > LIARS
 
     def hiders(self, chosen: Header | None, night: int) -> set[bytes]:
         """The silent servers, if with them four may have had a higher version than this one at that midnight.
@@ -153,7 +158,7 @@ async def as_of(own: list[Revision], night: int) -> list[Revision]:
             raise UnlistedError(why)
         return [replace(one, contested=why) for one in own]
     at, own = own.index(chosen), own.copy()
-    if not why and _may_have_failed(own, at, had, lists.testimony, night):
+    if not why and _may_have_failed(own, at, had, lists, night):
         why = "a save that was under way at that midnight may have failed"
     own[at] = replace(chosen, gap_us=None, unsure_us=None, disputed_us=None, is_gone=False, contested=why)
     return [
@@ -162,21 +167,26 @@ async def as_of(own: list[Revision], night: int) -> list[Revision]:
     ]
 
 
-def _may_have_failed(own: list[Revision], at: int, had: list[Revision], testimony: Testimony, night: int) -> bool:
+def _may_have_failed(own: list[Revision], at: int, had: list[Revision], lists: HeldLists, night: int) -> bool:
     """Whether the version at that place may have been passed over, for a lower one that holders `had` as well.
 
     Holders drop the lower one when they hear that it is saved, so this concerns only saves that were still under way.
-    One that came to seven before any rival's claim cannot be passed over, unless it has a twin.
+    One that came to seven before any rival's claim cannot be passed over, unless it has a twin. But repair
+    also brings it to seven, so what came next counts first.
     """
-    chosen, later = own[at], own[at + 1 :]
+    chosen, later, testimony = own[at], own[at + 1 :], lists.testimony
     lower = [one.header for one in had if one.header.version < chosen.header.version and not one.header.deleted]
     if not (later and (lower := [one for one in lower if testimony.denials(one.version, night) <= LIARS])):
         return False
-    if later[0].header.parent in {one.id for one in lower}:
+    after = later[0].header
+    if after.parent == chosen.header.id or not chosen.is_only_held:
+        return False
+    if any(one.id == after.parent or (after.history and one.id.startswith(after.history.kept)) for one in lower):
         return True
-    is_built_on = later[0].header.parent == chosen.header.id or not chosen.is_only_held
+    if not lists.was_built_on(chosen.header) and any(map(lists.was_built_on, lower)):
+        return True
     has_twin = any(are_twins(one, chosen.header) for one in lower)
-    return not is_built_on and (has_twin or testimony.had(chosen.header.version, night) < WRITE_QUORUM)
+    return has_twin or testimony.had(chosen.header.version, night) < WRITE_QUORUM
 
 
 async def _highest_readable(versions: Sequence[Revision], lists: HeldLists) -> tuple[Revision | None, str]:

@@ -131,7 +131,7 @@ def dated(old: FileState, new: FileState, now_s: int) -> FileState:
 
 def is_late(copy: Copy, now_s: int) -> bool:
     """Whether other holders may have had it since an earlier day. One without a day counts as come just now."""
-    return (day_of(copy.header, now_s) if copy.day == NOT_YET else copy.day) > signed_day(copy.header)
+    return (day_of(copy.header, now_s) if copy.day == NOT_YET else copy.day) != signed_day(copy.header)
 
 
 def with_day(state: FileState, version_id: bytes, day: int) -> FileState:

@@ -63,7 +63,7 @@ class Intake:
                 self.on_late(index)
         for waiting in old.copies:
             dated = new.copy(waiting.header.id, waiting.share) if waiting.day == holding.NOT_YET else None
-            if dated and holding.NOT_YET > dated.day > holding.signed_day(dated.header):
+            if dated and dated.day != holding.NOT_YET and holding.is_late(dated, self._holds.now_s()):
                 self.on_late(index)
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
             if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():
