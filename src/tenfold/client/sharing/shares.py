@@ -1,6 +1,6 @@
 """`Grid.shares`: sharing files and directories with named people, and what others share with this member."""
 
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -12,8 +12,8 @@ from tenfold.client.directory.unshare.outward_links import Choice
 from tenfold.client.sharing import reach, rules
 from tenfold.client.sharing.giving import Giving, person_named
 from tenfold.client.sharing.receiving import Offer, Receiving
-from tenfold.client.sharing.records import Access, People, code_for, grant_in
-from tenfold.errors import BadInputError
+from tenfold.client.sharing.records import Access, People, Share, code_for, grant_in
+from tenfold.errors import BadInputError, BygoneError
 from tenfold.format.caps import Cap, WriteCap
 
 Place = str | GridPath
@@ -130,7 +130,10 @@ class Shares:
                     share.lead_to(fresh[share.cap.index])
 
         fresh: dict[bytes, Cap] = {}
-        for share in (await self._book()).shares:
+        shares: list[Share] = []
+        with suppress(BygoneError):  # Where disks have been lost, so says a list that was never made.
+            shares = (await self._book()).shares if any(copy.was_shared for copy in copies.values()) else []
+        for share in shares:
             if (copy := copies.get(share.cap.index)) and (path := await reach.home_of_cap(self._grid, copy.cap)):
                 fresh[share.cap.index] = await path.cap_for_people(for_writers=True, force=True)
         if fresh:

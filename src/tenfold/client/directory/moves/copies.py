@@ -14,6 +14,7 @@ class Copied(NamedTuple):
     original_version: str
     version: str
     """The copy's, which has the content of that."""
+    was_shared: bool
 
 
 Copies = dict[bytes, Copied]

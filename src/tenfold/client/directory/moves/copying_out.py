@@ -186,7 +186,8 @@ class _Copy:
     def copies(self) -> Copies:
         nodes = {node.original.write_cap: node for _, node in self._root.under()}
         names = [(name, node) for cap, node in nodes.items() for name in self._names[cap]]
-        return {cap.index: Copied(node.cap, node.copied, node.version) for name, node in names for cap in name.caps}
+        copied = [(name, Copied(node.cap, node.copied, node.version, name.is_shared)) for name, node in names]
+        return {cap.index: copy for name, copy in copied for cap in name.caps}
 
     @property
     def was_shared(self) -> bool:
