@@ -13,3 +13,13 @@ Made and fixed between two releases.
 **Cost.** After a removal by 0.8.0, a file that is opened anew before its earlier descriptor is next used leaves that descriptor stale.
 
 **Test.** `sharing/test_mounts.py::test_an_open_file_does_not_take_a_restored_copy_for_itself`.
+
+## Three more from the same change
+
+The same tester found that an open file which had only swapped its key kept other things of the old one. `test_a_file_that_stayed_open_can_be_written_timed_and_locked_afterwards` covers all three.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| No program could lock the file while one idle descriptor stayed open | It kept the deleted lease of the old key | A lease counts only for its own key, and a lock follows fresh keys |
+| `utime` succeeded and did nothing | A time holds for one version number, and the copy numbers anew | `set_attributes` asks for the copy's |
+| Listing a link that only reads made a writer fail | The first entry with the id gave its cap to every descriptor | Each keeps its own strength |

@@ -1,7 +1,9 @@
 """A mount goes on through a removal."""
 
 import errno
+import fcntl
 import os
+import subprocess
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 from pathlib import Path
@@ -85,6 +87,34 @@ def test_open_files_follow_although_another_device_has_moved_them(member, tmp_pa
         assert files_under(grid.path("home:team")) == {"home:team/a.log": b"the next\n"} | {
             f"home:team/{path}": b"first\nann\nann\n" for path in ("a.log.1", "run-1/b.log", "archive/c.log")
         }
+
+
+def test_a_file_that_stayed_open_can_be_written_timed_and_locked_afterwards(member, tmp_path):
+    """It was locked once before, and a link that only reads is the first to show its fresh key."""
+    olga = member("olga")
+    with tenfold.connect_blocking(olga.home) as grid, ExitStack() as stack:
+        grid.path("home:team").mkdir()
+        for text in b"a", b"b", b"first\n":
+            grid.path("home:team/log").put(text)
+        grid.path("home:view").link(grid.path(grid.path("home:team/log").read_cap()))
+        here, there = (Mount(olga.home, "home:", tmp_path / name) for name in ("here", "there"))
+        stack.callback(here.stop), stack.callback(there.stop)
+        file = stack.enter_context((here / "team/log").open("ab", buffering=0))
+        stack.enter_context((here / "view").open("rb"))
+        for step in range(3):
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert subprocess.run(["flock", "-n", there / "team/log", "true"], check=False).returncode == 1
+            fcntl.flock(file, fcntl.LOCK_UN)
+            subprocess.run(["flock", there / "team/log", "true"], check=True)  # The lease has gone back.
+            grid.shares.add("home:team", "bob")
+            grid.shares.remove("home:team", "bob")
+            if step == 0:
+                assert (here / "view").stat().st_size == 6
+                append(file.fileno(), b"more\n")
+            elif step == 2:
+                os.utime(here / "team/log", (10**9, 10**9))
+        assert grid.path("home:team/log").info().mtime_ns == 10**18
+        assert grid.path("home:team/log").open().read() == b"first\nmore\n"
 
 
 def test_an_open_file_does_not_take_a_restored_copy_for_itself(member, tmp_path):

@@ -69,6 +69,11 @@ class OpenFile:
             await self.make(b"")
         return await current(self.file, size)
 
+    @property
+    def has_old_lease(self) -> bool:
+        """The file has got a fresh key since, and other devices take that one's."""
+        return bool(self.lease and self.lease.index != self.key)
+
     def common_node(self, *, writable: bool = True) -> Node | None:
         """Those who came by a read cap have one of their own. A node whose save has failed can only be read."""
         sharing = (one for one in self.handles if (one.writes or one.locks) and one.node.writable == writable)

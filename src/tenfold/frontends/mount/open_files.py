@@ -52,15 +52,22 @@ class OpenFiles:
         for shared in list(self._open.values()):
             nodes = {node for handle in shared.handles for node in (handle.node, handle.named)}
             is_free = shared not in locked and not shared.ranges.locks and not self.is_open(entry)
-            if entry.cap and is_free and any(node.has_become(entry, has_ended=node is ended) for node in nodes):
+            is_as_strong = isinstance(entry.cap, WriteCap) or not isinstance(shared.file.cap, WriteCap)
+            if (
+                entry.cap
+                and is_free
+                and is_as_strong
+                and any(node.has_become(entry, has_ended=node is ended) for node in nodes)
+            ):
                 if shared.key in self.incomplete:
                     self.incomplete.add(entry.cap.index)
                 self._open[entry.cap.index] = self._open.pop(shared.key)
                 shared.key, shared.file, shared.make = entry.cap.index, self._grid.file(entry.cap).itself(), None
+                shared.newest = None
+                for node in nodes:
+                    node.move_to(node.entry.rekeyed(entry.cap if node.writable else entry.cap.read_cap()))
                 for handle in shared.handles:
                     handle.view.go_on_in(shared.file)
-                for node in nodes:
-                    node.move_to(node.entry.rekeyed(entry.cap))
 
     def leave(self, shared: OpenFile) -> None:
         shared.users -= 1
