@@ -5,15 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tenfold.admin import doctor
 from tenfold.admin.doctor import _blockage, _problem, _witnesses
 from tenfold.admin.groups import find_blockage, is_hung, short_groups
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict
+from tenfold.cli import server as server_commands
+from tenfold.cli.main import main
 from tenfold.errors import TenfoldError
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.protocol.wire.status_messages import GetGroups, GroupStatus
+from tenfold.protocol.wire.status_messages import GetGroups, GroupStatus, HeldUp
 from tests.repair.scripts import KIB
 from tests.repair.test_former_holders import moved_without_shares
 from tests.repair.test_leaving import publish, stored
@@ -210,3 +213,30 @@ async def test_holders_that_only_cannot_reach_each_other_have_their_shares_count
         server.start()
     await asyncio.sleep(60)
     assert (await overview(world)).files_by_shares == [0] * 10 + [20]
+
+
+@pytest.mark.parametrize("lack", [{"missed": (HeldUp("few-shares", 1, ()),)}, {"lacks_members": True}])
+@simulated(converges=False)
+async def test_a_server_that_lacks_history_or_members_is_a_warning(world, lack):
+    await asyncio.sleep(10)
+    first, *others = [await server.run(server.server.reporter.status()) for server in world.servers]
+    for status, tone in (first, "good"), (replace(first, **lack), "weak"):
+        assert verdict(Overview.of(1, list(zip(world.roster.servers, [status, *others], strict=True))))[0] == tone
+
+
+def test_doctor_fails_whenever_status_does(shared_grid, monkeypatch):
+    async def findings():
+        return [finding async for finding in doctor.examine_device(shared_grid.home)]
+
+    monkeypatch.setattr(doctor, "verdict", lambda _: ("bad", "Some new danger"))
+    assert asyncio.run(findings())[-1] == _problem("in all, as 'tenfold status' says: Some new danger")
+
+
+def test_waiting_for_a_server_fails_if_it_cannot_get_its_history(shared_grid, monkeypatch):
+    async def lacking(server, ask=server_commands._when_ready):
+        return replace(await ask(server), missed=(HeldUp("few-shares", 1, ()),))
+
+    arguments = ["server", "status", "--wait", "--dir", str(shared_grid.settings_folder(0))]
+    assert main(arguments) == 0
+    monkeypatch.setattr(server_commands, "_when_ready", lacking)
+    assert main(arguments) == 3

@@ -22,7 +22,8 @@ from tenfold.admin.groups import (
     no_room_advice,
     what_is_full,
 )
-from tenfold.admin.overview import STALLED_MS, state_of
+from tenfold.admin.overview import STALLED_MS, Overview, state_of, take_overview
+from tenfold.admin.status_page.render import verdict
 from tenfold.admin.suspects import find_suspects
 from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.base import system
@@ -108,6 +109,10 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 yield finding
             for finding in *_clocks(await census.wrong_clocks(answers)), *_blockage(book, blockage):
                 yield finding
+            if verdict(Overview.of(book.roster.serial, list(answers.items()), blockage))[0] == "bad":
+                tone, headline = verdict(await take_overview(census, book))  # That counts with more care.
+                if tone == "bad":
+                    yield _problem(f"in all, as 'tenfold status' says: {headline.partition('; ')[0]}")
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
 

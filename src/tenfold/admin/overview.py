@@ -56,6 +56,8 @@ class ServerLine(msgspec.Struct):
     """Its monthly limit is below what it needs."""
     lacks_quotas: bool = False
     """It goes by those of an earlier roster."""
+    lacks_members: bool = False
+    """It turns away those whom former keepers invited."""
     too_old: bool = False
     """It runs, but counts as down, because the roster shuts its release out."""
 
@@ -68,7 +70,7 @@ class ServerLine(msgspec.Struct):
         line.introducers, line.handicaps = tuple(one.name for one in introducers_of(server)), server.handicaps
         if status:
             line.release, line.features, line.damage_found = status.release, status.features, status.damage_found
-            line.lacks_quotas = status.lacks_quotas
+            line.lacks_quotas, line.lacks_members = status.lacks_quotas, status.lacks_members
             line.short_of_traffic = bool(status.traffic and shortage(status.traffic))
         elif silent_s is not None:
             line.down_since = datetime.now(UTC).replace(microsecond=0) - timedelta(seconds=silent_s)

@@ -452,6 +452,8 @@ async def _reinstate(arguments: argparse.Namespace) -> None:
 
 async def _refresh(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
+        if arguments.status and cooperative.roster.successions:
+            print("The status file has no server's own key. To list those, run this without it.", file=sys.stderr)
         cooperative.refresh(await _own_keys(arguments, cooperative))
     say_signed(cooperative)
 
@@ -545,7 +547,7 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         name = roster.by_key[key].name if key in roster.by_key else names.get(key, key.hex())
         where = write_invitation(cooperative, name) if key in roster.by_key else "'tenfold coop code'"
         print(f"Both copies had rekeyed {name}. Send them the new key: {where}.")
-    print("Members who were invited from the other copy keep their keys; invite them by the same names to list them.")
+    print("Members who were invited from the other copy keep their keys; list them by the same names and quotas.")
     if roster is grid:
         print(f"This folder now has roster {roster.serial}, as the servers do.")
     else:

@@ -214,7 +214,14 @@ async def _status(arguments: argparse.Namespace) -> None:
         raise
     state = state_of(status, server.entry.retired)
     if arguments.json:
-        return _print_json(server, state, msgspec.structs.asdict(status))
+        _print_json(server, state, msgspec.structs.asdict(status))
+    else:
+        _print_status(server, state, status)
+    if arguments.wait and status.missed:
+        raise UnavailableError("the server runs, but cannot get some earlier versions; replace no other disk meanwhile")
+
+
+def _print_status(server: ServerFolder, state: str, status: Status) -> None:
     rate = server.settings.bandwidth_bytes_s
     limit = f"at most {show_size(rate)}/s each way, for repair and large transfers" if rate else "no limit"
     if status.traffic and 0 < (slowed_to := status.traffic.slowed_to_bytes_s) < (rate or math.inf):

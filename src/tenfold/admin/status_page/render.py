@@ -80,6 +80,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
     if too_old := [server.name for server in overview.servers if server.too_old]:
         return "weak", f"The roster shuts out the release on {_some(too_old)}; have it upgraded"
+    if lacking := [server.name for server in overview.servers if server.lacks_members]:
+        return "weak", f"The former keeper's members are turned away by {_some(lacking)}; 'tenfold doctor' says more"
     for state, trouble in _TROUBLES.items():
         if unfit := sum(server.state == state for server in overview.servers):
             return "weak", f"{counted(unfit, 'server')} with {trouble}"
