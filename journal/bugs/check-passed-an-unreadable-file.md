@@ -11,3 +11,8 @@
 **Cost.** A poll for each file while a holder of a large grid is away.
 
 **Test.** `operations/test_checking_unreadable_files.py`
+
+## The other tools
+
+`status`, its page and `--notify` share one verdict, but `doctor` had only findings of its own. It now ends with that verdict whenever it is bad, so it fails whenever `status` does.
+The verdict was "All is well" while a server could not get its history, or turned a former keeper's members away, and `server status --wait` exited 0 for the first. The tests are in `operations/test_verdicts.py`.

@@ -14,7 +14,8 @@
 A request for one file cannot show whether the other follows.
 
 **Fix.** The rule now holds both ways, in one place (`client/directory/databases.py` and `database_uploads.py`), for `put`, `cp`, `mv -f`, the app, WebDAV and fsspec. Neither half of a pair is replaced alone, so a copy of one file at a time leaves the old pair whole.
-A call that has both replaces the logs last, so a refused database stops them. Three ways around the rule are closed too:
+A call that has both replaces each database and then its logs, so a refused database stops its own.
+A first version did all logs last. A tester of the fix had one database refused, which left the others beside their old logs. Three ways around the rule are closed too:
 
 | Way | Now |
 |---|---|

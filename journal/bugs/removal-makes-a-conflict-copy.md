@@ -12,7 +12,6 @@ A removal copies the file to fresh keys, which looks like such a change. `sync/t
 
 **Not taken:** believing a copy with fresh keys if it has the last agreed content. That would overwrite a colleague's real undoing, if it came just before the removal. A right fix would check that the copy was made from the very version that the save was built on.
 
-## The mount's traffic, in the same run
+**Reproduced later** by stopping each server at random, for half a second on average, while the test ran. On 0.8.0 one run of 14 failed in the same way. With the fix, none of 30 did.
 
-`mount/test_costs.py::test_a_small_change_to_a_large_file_moves_less_than_a_segment` failed too. Its limit is 131,072 bytes.
-At a load of about 260, 5 of 14 tries passed that limit at `0e5e8ddf`, and 3 of 14 at `14f09b14`. At a load of 55, all of 24 tries moved 120,000 to 122,300. What the extra bytes are was not traced. Neither test was changed.
+The mount's traffic test, which failed in the same full run, had [other causes](mounts-traffic-test-counted-the-load.md).

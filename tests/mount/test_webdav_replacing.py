@@ -247,3 +247,27 @@ def test_one_call_replaces_a_database_and_its_log_or_neither(dav, root, shared_g
             "merge": lambda: system.mv([f"{top}/live"], [f"{top}/backup"], recursive=True),
         }[way]()
     assert contents(root / "backup") == {f"backup/{name}": text for name, text in (old if is_refused else new).items()}
+
+
+@pytest.mark.parametrize("way", ["cp", "mv", "merge"])
+def test_a_database_that_is_refused_parts_no_other_from_its_log(root, shared_grid, way):
+    system, top = fsspec.filesystem("tenfold", home=str(shared_grid.home)), root.cap()
+    new = plant(root / "live", {"a": NEW, "a-wal": b"its log", "z": NEW, "z-wal": b"its log"})
+    plant(root / "backup", {"a": OLD, "a-wal": b"log", "z": OLD, "z-wal": b"log", "z-journal": b"journal"})
+    with pytest.raises(tenfold.RefusedError, match="z-journal"):
+        if way == "merge":
+            system.mv([f"{top}/live"], [f"{top}/backup"], recursive=True)
+        else:
+            getattr(system, way)(*([f"{top}/{folder}/{name}" for name in new] for folder in ("live", "backup")))
+    found = contents(root / "backup")
+    assert [found[f"backup/{name}"] for name in new] == [NEW, b"its log", OLD, b"log"]
+
+
+def test_a_copy_that_fails_later_leaves_no_old_log_beside_a_new_database(dav, root, monkeypatch):
+    async def fail(*arguments, **options):
+        raise tenfold.UnavailableError("too few servers answered")
+
+    plant(root, {"live/db": NEW, "backup/db": OLD, "backup/db-wal": b"log"})
+    monkeypatch.setattr("tenfold.frontends.webdav.copying._Copying.clear_the_way", fail)
+    assert dav("COPY", "live", Destination=f"{dav.url}backup").status == 503
+    assert contents(root / "backup") == {"backup/db": NEW}

@@ -5,12 +5,15 @@ Nor is a log while its database stays: a program that copies the two one by one 
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Container, Iterable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
+from itertools import chain
 
 from tenfold.base.database_files import LOG_INDEX, LOGS, SQLITE_MAGIC, database_of, starts_database
 from tenfold.client.api.file import File
 from tenfold.client.directory.background.holder import Holder
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.lease import TERM_S, Lease
 from tenfold.client.directory.names import fold
@@ -24,6 +27,7 @@ from tenfold.format.caps import WriteCap
 
 _PATIENCE_S = 3.0
 _PAUSE_S = 0.25
+_PAIRS_AT_ONCE = 8
 
 
 class DatabaseError(RefusedError):
@@ -40,10 +44,24 @@ def may_be_database(data: Data) -> bool:
     return (start := start_of(data)) is None or starts_database(start)
 
 
-def logs_last(names: Iterable[str]) -> tuple[list[int], list[int]]:
-    """The positions of what a command copies first, and of what it copies only once all of that has succeeded."""
-    is_side = [bool(database_of(name)) for name in names]
-    return [at for at, one in enumerate(is_side) if not one], [at for at, one in enumerate(is_side) if one]
+async def in_pairs(paths: Sequence[str], copy: Callable[[list[int]], Awaitable[object]]) -> None:
+    """Has `copy` do these targets, given by their positions, so that a failure parts no database from its logs.
+
+    Each file that has side files among them is done by itself, and those straight after it, whatever else has failed.
+    """
+
+    async def copy_pair(first: int) -> None:
+        await copy([first])
+        await copy(sides[first])
+
+    places, sides = {path: at for at, path in enumerate(paths)}, defaultdict[int, list[int]](list)
+    for at, path in enumerate(paths):
+        if (name := database_of(path)) and name in places and not database_of(name):
+            sides[places[name]].append(at)
+    paired = {*sides, *chain.from_iterable(sides.values())}
+    if single := [at for at in range(len(paths)) if at not in paired]:
+        await copy(single)
+    await each(sides, copy_pair, _PAIRS_AT_ONCE)
 
 
 @asynccontextmanager

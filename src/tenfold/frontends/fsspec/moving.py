@@ -51,8 +51,10 @@ async def move(system: AsyncFileSystem, paths: Paths, to: Paths, recursive: bool
     places = await each(pairs, lambda pair: asyncio.gather(*map(system._at, pair)))
     _check_apart([step for steps in await each(places, lambda pair: _steps(*pair)) for step in steps])
     targets = Targets(target for _, target in pairs)
-    for turn in databases.logs_last(target for _, target in pairs):
-        await each([pairs[at] for at in turn], lambda pair: system._mv_file(*pair, targets=targets))
+    await databases.in_pairs(
+        [target for _, target in pairs],
+        lambda turn: each(turn, lambda at: system._mv_file(*pairs[at], targets=targets)),
+    )
 
 
 async def rename(source: GridPath, target: GridPath, also: Container[str] = ()) -> None:
@@ -67,8 +69,9 @@ async def rename(source: GridPath, target: GridPath, also: Container[str] = ()) 
         raise IntoItselfError(source.name)
     names = [child.name for child in await source.entries()]
     moving = set(map(fold, names))
-    for turn in databases.logs_last(names):
-        await each([names[at] for at in turn], lambda name: rename(source / name, target / name, moving))
+    await databases.in_pairs(
+        names, lambda turn: each(turn, lambda at: rename(source / names[at], target / names[at], moving))
+    )
     await source.remove()
 
 

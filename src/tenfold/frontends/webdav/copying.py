@@ -9,6 +9,7 @@ from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.base.database_files import side_files_of
 from tenfold.client.directory import databases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.database_uploads import uploading
@@ -123,6 +124,10 @@ class _Copying:
         async def add_child(child: Entry) -> None:
             way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
             await self.add(way, source / child.name, target / child.name, deep=True, also=also)
+            for log in (target / name for name in side_files_of(child.name)):
+                if log.name in extra:  # At once, or a later failure would leave it beside another database.
+                    await log.remove(recursive=True)
+                    self._extra = [place for place in self._extra if place != log]
 
         cap = await target.mkdir(mode=trail[-1].mode, exist_ok=self._terms.replace)
         entered = {cap.index, *(above.cap.index for above in trail if above.cap)}
@@ -131,15 +136,15 @@ class _Copying:
         children = await source.entries(trail[-1]) if deep else []
         children = [child for child in children if not (child.cap and child.cap.index in entered)]
         also = {fold(child.name) for child in children}
+        extra = {there.name for there in await target.entries() if fold(there.name) not in also} if old else set()
         if old:
-            extra = [there.name for there in await target.entries() if fold(there.name) not in also]
             self._extra += [target / name for name in extra]
             also |= set(map(fold, extra))
         else:
             self._terms.on_made(cap)
         files = [child for child in children if child.kind is not Kind.DIRECTORY]
-        for turn in databases.logs_last(file.name for file in files):
-            await each([files[at] for at in turn], add_child, FILES_AT_ONCE)
+        names = [file.name for file in files]
+        await databases.in_pairs(names, lambda turn: each([files[at] for at in turn], add_child, FILES_AT_ONCE))
         await each([child for child in children if child.kind is Kind.DIRECTORY], add_child, 1)
 
 
