@@ -5,18 +5,19 @@ import asyncio
 import pytest
 
 from tenfold.errors import RefusedError
+from tenfold.server.history import ceiling
 from tests.sharing.test_removing import office
 from tests.simulation.world import simulated
-from tests.versions.helpers import later, moment, settled
+from tests.versions.helpers import later, moment, settled, texts
 from tests.versions.holding import limit
 from tests.versions.test_holds import restart_all
 
 
-async def full_office(world, days):
+async def full_office(world, days, names="abc", size=620_000):
     olga, ann, bob = await office(world)
     await olga(lambda grid: limit(world, grid, 2_000_000))
-    for name in "abc":
-        await olga(lambda grid, name=name: grid.path(f"home:team/{name}").create(world.random.randbytes(620_000)))
+    for name in names:
+        await olga(lambda grid, name=name: grid.path(f"home:team/{name}").create(world.random.randbytes(size)))
     await settled()
     await later(world, days, reviewed=False)
     return olga, ann, bob
@@ -56,15 +57,28 @@ def test_colleagues_go_on_saving_after_the_servers_have_restarted_too(servers):
 
 
 @simulated(converges=False)
-async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world):
-    olga, _, bob = await full_office(world, days=1)
+async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world, monkeypatch):
+    monkeypatch.setattr(ceiling, "OVERDRAFT_BYTES", 20_000)  # A MiB would be half of this quota.
+    olga, _, bob = await full_office(world, days=1, names="abcdefghijkl", size=120_000)
     await olga.remove("home:team", bob)
     await later(world, 1, reviewed=False)
     before = await olga(moment)
     await asyncio.sleep(5)
+    old = await olga(lambda grid: texts(grid.path("home:team")))
     with pytest.raises(RefusedError, match="history is full"):
-        for name in "abc":
-            await olga(lambda grid, name=name: grid.path(f"home:team/{name}").put(world.random.randbytes(620_000)))
+        for name in "abcdefghijkl":
+            await olga(lambda grid, name=name: grid.path(f"home:team/{name}").put(world.random.randbytes(120_000)))
+    await later(world, 1, reviewed=False)
     await olga(lambda grid: grid.path("home:team/ledger").remove(final=True))
     await olga(lambda grid: grid.path("home:team").restore_to(before))
-    assert await olga.read("home:team/ledger") == "team/ledger\n"
+    assert await olga(lambda grid: texts(grid.path("home:team"))) == old
+
+
+@simulated(converges=False)
+async def test_a_second_person_can_be_removed_on_the_next_day(world):
+    olga, ann, bob = await full_office(world, days=1)
+    for one in ann, bob:
+        await one.keep_keys()
+        await olga.remove("home:team", one)
+        assert not await one.opened_by_kept_keys()
+        await later(world, 1, reviewed=False)

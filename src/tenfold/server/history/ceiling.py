@@ -15,8 +15,9 @@
 6. On more than ten servers the ceiling is audited as quotas are.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
    the file short, needs room for them all.
-8. Of what is held of files that an unsharing has closed, three quarters count against the second quota instead of the
-   ceiling, and at most three quarters of a quota. So saves go on after a person is removed, and ways back keep room.
+8. Of what is held of files that an unsharing has closed, three quarters are *lent*: they count neither against the
+   ceiling nor against the second quota. So saves go on after a person is removed, and the ways back keep their room.
+   At most three quarters of a quota are lent.
 
 A file's card says what is promised of it. Until the file is settled, that is estimated from the headers of its saves.
 """
@@ -144,8 +145,9 @@ class Ceiling:
         growth = min(growth, most - files)
         total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
         most_lent, added = given * 3 // 4, growth + cost.held_bytes + guarded
+        total -= min(self.lent_bytes(owner.key), most_lent)
         if (
-            total - min(self.lent_bytes(owner.key), most_lent) <= ceiling
+            total <= ceiling
             and _fits_the_grid(self._audits, owner.key, added, ceiling)
             and _fits_the_grid(self._audits_with_lent, owner.key, added, ceiling + most_lent)
         ):
