@@ -18,4 +18,6 @@ Sparing is needed apart from the order: trash gives way oldest first, and the or
 
 **Left.** A restore that must make a directory again is still refused if all that was added lies in new directories that also hold old files. Removing one of the added files lets it through.
 
+**Since 0.9.0** a restore uses [the second quota](../room.md) and deletes nothing. That ends this case, and the sparing.
+
 **Tests:** `tests/versions/test_removed_files.py`.

@@ -16,8 +16,8 @@
 
 **Cause.** A removal takes the name, and then posts the notices.
 
-**Partly fixed.** The next writer who looks at the directory posts them, as before. If any was missing and the entry has been saved to, it now gives the name back at once.
-The save is still confirmed while the file has no name. If that writer lists the trash, the entry is shown there, and comes back only on expiry or emptying.
+**Partly fixed.** The next writer who looks at the directory posts them, as before. If any was missing and the entry has been saved to, it now gives the name back within seconds.
+The save is still confirmed while the file has no name. An entry whose fingerprint could not be taken waits for its expiry, as before: bringing those back at once undid removals that nobody had saved to.
 
 Two other orders were worked out on paper, and not built:
 

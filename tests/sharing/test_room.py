@@ -59,7 +59,7 @@ def test_colleagues_go_on_saving_after_the_servers_have_restarted_too(servers):
 @simulated(converges=False)
 async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world, monkeypatch):
     monkeypatch.setattr(ceiling, "OVERDRAFT_BYTES", 20_000)  # A MiB would be half of this quota.
-    olga, _, bob = await full_office(world, days=1, names="abcdefghijkl", size=120_000)
+    olga, _, bob = await full_office(world, days=1, names="abcdefghijkl", size=100_000)
     await olga.remove("home:team", bob)
     await later(world, 1, reviewed=False)
     before = await olga(moment)
@@ -67,7 +67,7 @@ async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world
     old = await olga(lambda grid: texts(grid.path("home:team")))
     with pytest.raises(RefusedError, match="history is full"):
         for name in "abcdefghijkl":
-            await olga(lambda grid, name=name: grid.path(f"home:team/{name}").put(world.random.randbytes(120_000)))
+            await olga(lambda grid, name=name: grid.path(f"home:team/{name}").put(world.random.randbytes(100_000)))
     await later(world, 1, reviewed=False)
     await olga(lambda grid: grid.path("home:team/ledger").remove(final=True))
     await olga(lambda grid: grid.path("home:team").restore_to(before))
