@@ -236,10 +236,14 @@ class World:
         for cap in self.caps:
             self.found += await converge(await judge.open(cap), look, rotten, limit_s)
             await self._read_history(await judge.open(cap))
-            for server, state in (await self.states(cap.index)).items():
-                for copy in () if server.rotted else state.copies:
-                    if not await server.is_intact(copy):
-                        self.found.append(Violation("invalid share stored", f"on {server}"))
+            await self.check_shares(cap)
+
+    async def check_shares(self, cap):
+        """Demand that what the running servers hold of a file is valid, unless the script has made it rot."""
+        for server, state in (await self.states(cap.index)).items():
+            for copy in () if server.rotted else state.copies:
+                if not await server.is_intact(copy):
+                    self.found.append(Violation("invalid share stored", f"on {server}"))
 
     async def _read_history(self, file):
         made = [call.end_s for call in self.history.calls if (call.file, call.kind) == (file.cap.index.hex(), "create")]
@@ -303,7 +307,10 @@ class _LogHandler(logging.Handler):
 def simulated(
     servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False, protocol_6=True
 ):
-    """Turn `async def test(world, ...)` into a test that runs once for each seed."""
+    """Turn `async def test(world, ...)` into a test that runs once for each seed.
+
+    Stored shares must be valid in the end, even where the script leaves files that cannot converge.
+    """
 
     def decorate(script):
         @functools.wraps(script)
@@ -315,6 +322,9 @@ def simulated(
                 if converges:
                     world.calm()
                     await world.converge()
+                else:
+                    for cap in world.caps:
+                        await world.check_shares(cap)
 
             for seed in seeds:
                 world = World(seed, group_bits, packets=packets, protocol_6=protocol_6)
