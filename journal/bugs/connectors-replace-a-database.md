@@ -23,10 +23,12 @@ A first version did all logs last. A tester of the fix had one database refused,
 | It is deleted first | A log that was last saved before that deletion refuses the new database |
 | A new log arrives before its database, beside an old one that had none | It is refused unless that database was saved in the last ten minutes |
 
+A tester of the fix showed that rclone's defaults met the last row within those ten minutes, since it sends both files at once. WebDAV now holds a log back while its database is being uploaded, or for 2 s if that has yet to begin, and refuses it if that upload fails.
+
 **Not taken.** Moving the old log to the trash loses rows silently if the new log came first. Remembering which logs a server has itself received cannot tell "database, log; database" from "database; log, database".
 
 **Cost.** A tool that copies one file at a time can no longer refresh a backup of a database together with its log, until the old log is deleted. Saving a database, a log or an empty file looks up a few more names.
 
-**Left.** If a database is uploaded, and within ten minutes a second one's log and then that second database, the last is refused, and the first lies beside a foreign log until it is removed. A rename of a database to a free name is not checked, since a pair may be renamed in either order.
+**Left.** If a database is uploaded, and within ten minutes a second one's log and, more than 2 s later, that second database, the last is refused, and the first lies beside a foreign log until it is removed. A rename of a database to a free name is not checked, since a pair may be renamed in either order.
 
 **Tests.** In `mount/test_webdav_replacing.py`: `test_a_database_is_not_replaced_while_its_log_stays` and the four after it.

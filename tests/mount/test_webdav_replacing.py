@@ -7,6 +7,7 @@ import os
 import random
 import resource
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 from http.client import HTTPConnection
 
@@ -20,6 +21,8 @@ from tenfold.client.directory.path import GridPath
 from tenfold.frontends.webdav.gate import Gate
 from tenfold.frontends.webdav.listener import Listener
 from tenfold.frontends.webdav.serve import _application
+from tenfold.frontends.webdav.uploads import Uploads
+from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse
 from tests.mount.test_webdav import Dav, start_dav  # noqa: F401
 from tests.operations.test_cooperative import Member
@@ -271,3 +274,29 @@ def test_a_copy_that_fails_later_leaves_no_old_log_beside_a_new_database(dav, ro
     monkeypatch.setattr("tenfold.frontends.webdav.copying._Copying.clear_the_way", fail)
     assert dav("COPY", "live", Destination=f"{dav.url}backup").status == 503
     assert contents(root / "backup") == {"backup/db": NEW}
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_log_that_is_sent_together_with_its_database_is_saved_after_it(dav, root, monkeypatch, is_refused):
+    def let_pass(uploads, key, content, plain=Uploads._let_database_pass):
+        if key == ("db-wal",):
+            has_log.set()
+        else:  # The log's thread must have seen this upload before it ends.
+            wait_for(lambda: waits[1:])
+        plain(uploads, key, content)
+
+    def wait(condition, predicate, timeout=None, plain=threading.Condition.wait_for):
+        if has_log.is_set() and predicate.__qualname__.startswith("Uploads._let_database_pass"):
+            waits.append(timeout)
+        return plain(condition, predicate, timeout)
+
+    has_log, waits, log = threading.Event(), [], b"\x37\x7f\x06\x82 commits"
+    old = plant(root, {"db": OLD} | ({"db-journal": b"journal"} if is_refused else {}))
+    monkeypatch.setattr("tenfold.frontends.webdav.uploads._TOGETHER_S", 600)
+    monkeypatch.setattr(Uploads, "_let_database_pass", let_pass)
+    monkeypatch.setattr(threading.Condition, "wait_for", wait)
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(dav, "PUT", "db-wal", log)
+        has_log.wait()
+        assert (dav("PUT", "db", NEW).status, first.result().status) == ((403, 403) if is_refused else (204, 201))
+    assert contents(root) == (old if is_refused else {"db": NEW, "db-wal": log})

@@ -112,7 +112,7 @@ async def together(holder: Holder, entry: Entry, label: str, also: Container[str
 def log_stays(label: str, log: Entry) -> DatabaseError:
     return DatabaseError(
         f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
-        " remove the log, or have the program that wrote it close the database"
+        " close any program that has the database open, and remove the log if it stays"
     )
 
 

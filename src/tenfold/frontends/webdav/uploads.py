@@ -11,6 +11,8 @@ If this process was paused, that DELETE can also come while the PUT is still bei
 
 That PUT may have gone to an earlier process, or to none. rclone means to delete only what it has found, so for a while
 after the start, its first DELETE of a file that this process has not shown it is refused as well.
+
+rclone sends a database and its log at once, and the smaller arrives first. A log is saved only after its database.
 """
 
 import threading
@@ -24,6 +26,8 @@ from wsgiref.types import WSGIEnvironment
 
 from wsgidav.dav_error import DAVError
 
+from tenfold.base.database_files import database_of, is_live
+from tenfold.client.directory.databases import start_of
 from tenfold.client.directory.names import fold, split_path
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import WINDOW_BYTES, check_size
@@ -34,6 +38,8 @@ from tenfold.frontends.webdav.listener import HAS_HUNG_UP
 TRICKLE_BYTES_S = 256 * 1024
 _AFTER_START_S = 600.0
 """Twice as long as rclone waits for a server that has vanished."""
+_TOGETHER_S = 2.0
+"""How long a log waits for an upload of its database to begin."""
 _NOT_RCLONES = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.LOCKED)
 """Clients that use conditions and locks do not delete what they have failed to replace."""
 
@@ -72,6 +78,7 @@ class Uploads:
             except Exception:
                 self._unconfirmed.add(key)
                 raise
+            self._let_database_pass(key, content)
             with self._turn(key, environ):
                 yield content
 
@@ -100,11 +107,26 @@ class Uploads:
     def _arrival(self, key: Key) -> Iterator[None]:
         with self._changed:
             self._arriving[threading.get_ident()] = key
+            self._changed.notify_all()
         try:
             yield
         finally:
             with self._changed:
                 self._arriving.pop(threading.get_ident(), None)
+                self._changed.notify_all()
+
+    def _let_database_pass(self, key: Key, content: IO[bytes]) -> None:
+        def is_under_way() -> bool:
+            return database in self._saving or database in self._arriving.values()
+
+        if not (key and is_live(key[-1], start_of(content))):
+            return
+        database = *key[:-1], database_of(key[-1])
+        with self._changed:
+            if self._changed.wait_for(is_under_way, _TOGETHER_S):
+                self._changed.wait_for(lambda: not is_under_way())
+                if database in self._unconfirmed:
+                    raise failure(HTTPStatus.FORBIDDEN, "the upload of this log's database has failed")
 
     def _may_be_earlier_run(self, environ: WSGIEnvironment) -> bool:
         return is_rclone(environ) and time.monotonic() - self._started_at < _AFTER_START_S
