@@ -300,3 +300,11 @@ def test_a_log_that_is_sent_together_with_its_database_is_saved_after_it(dav, ro
         has_log.wait()
         assert (dav("PUT", "db", NEW).status, first.result().status) == ((403, 403) if is_refused else (204, 201))
     assert contents(root) == (old if is_refused else {"db": NEW, "db-wal": log})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same requests also mean a pair, and then a database")
+def test_a_log_that_is_sent_first_is_not_left_beside_a_database_that_was_just_saved(root, send):
+    plant(root, {"db": OLD, "backup": NEW, "backup-wal": b"its log"})
+    send("PUT", "backup-wal", "db-wal")
+    send("PUT", "backup", "db")
+    assert (contents(root)["db"], contents(root).get("db-wal")) != (OLD, b"its log")
