@@ -21,6 +21,7 @@ from tenfold.protocol.membership.quotas import SECTION
 from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.history.space import AUDIT_S
 from tests.keepers.test_approvals import guarded, sign, spread
 from tests.repair.test_leaving import publish as publish_to_all
 from tests.simulation.world import simulated
@@ -234,6 +235,34 @@ async def test_leavers_keep_the_versions_for_which_their_successors_know_of_no_r
     assert [await shelved(server, file) for server in old] == [3] * 10
     assert {cause for server in old for cause in await causes(server)} == {Holdup.NO_ROOM}
     assert await read_anew(world, file.cap) == texts
+
+
+@pytest.mark.parametrize("are_told", [True, False])
+@simulated(group_bits=2, packets=True, converges=False)
+async def test_newcomers_do_not_make_the_others_cut_more_history_than_the_allowance_asks(world, are_told):
+    """Servers of release 0.8.0 do not tell them which quotas were lowered."""
+
+    async def script(grid):
+        files = [await grid.create(text) for text in texts]
+        for _ in range(20):
+            await asyncio.gather(*(file.replace(world.random.randbytes(len(texts[0]))) for file in files))
+        await asyncio.sleep(3 * AUDIT_S)
+        return [(await contents(file))[0] for file in files]
+
+    await world.add_servers(4)
+    device, _ = await guarded(world)
+    await device.run(limit(world, device.grid, 500_000))
+    await spread(world)
+    if not are_told:
+        world.hold(News, where=lambda news: news.lowerings is not None)
+    for server in world.servers:
+        server.server.membership.book.lowerings = lowerings.FOR_A_NEWCOMER if server in world.servers[10:] else {}
+        server.server.membership._newsroom.keep()
+        server.kill()
+        server.start()
+    await asyncio.sleep(60)
+    texts = [world.random.randbytes(30_000) for _ in range(8)]
+    assert await device.run(script(device.grid)) == texts
 
 
 @simulated(servers=40, group_bits=0, packets=True, converges=False)
