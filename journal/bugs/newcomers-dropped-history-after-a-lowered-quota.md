@@ -13,6 +13,6 @@
 
 Never freeing a version that has given way was argued against. At a full allowance, holders always differ by a version or two, so most leavers would wait for weeks.
 
-**Cost.** Up to 32 requests when a server joins. A leaver waits until the version expires if its successor has no room for it while the quota counts as lowered. `status` says so. Release 0.8.0 does not answer the question, so a newcomer among such servers bounds history only by its disk until four are upgraded.
+**Cost.** Up to 32 requests when a server joins. A leaver waits until the version expires if its successor has no room for it while the quota counts as lowered. `status` says so. Release 0.8.0 does not answer the question, so a newcomer among such servers bounds history only by its disk until four are upgraded. Meanwhile it reports no more history to their audits than any allowance leaves it.
 
 **Tests.** `keepers/test_lowerings.py`, and `versions/test_rules.py` for the model.

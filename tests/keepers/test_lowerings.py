@@ -247,22 +247,25 @@ async def test_newcomers_do_not_make_the_others_cut_more_history_than_the_allowa
         for _ in range(20):
             await asyncio.gather(*(file.replace(world.random.randbytes(len(texts[0]))) for file in files))
         await asyncio.sleep(3 * AUDIT_S)
-        return [(await contents(file))[0] for file in files]
+        assert [(await contents(file))[0] for file in files] == texts
+        assert all([await shelved(server, file) for file in files for server in world.holders(file)])
 
     await world.add_servers(4)
-    device, _ = await guarded(world)
-    await device.run(limit(world, device.grid, 500_000))
+    await (owner := world.device()).run(limit(world, owner.grid, 500_000))
     await spread(world)
+    device, _ = await guarded(world)
     if not are_told:
         world.hold(News, where=lambda news: news.lowerings is not None)
-    for server in world.servers:
-        server.server.membership.book.lowerings = lowerings.FOR_A_NEWCOMER if server in world.servers[10:] else {}
+    for server in world.servers[10:]:  # As if they had come only now.
+        server.server.membership.book.lowerings = lowerings.FOR_A_NEWCOMER
         server.server.membership._newsroom.keep()
+        await asyncio.sleep(5)
         server.kill()
         server.start()
     await asyncio.sleep(60)
+    assert sum(bool(server.server.membership.book.lowerings) for server in world.servers) == 4 * (not are_told)
     texts = [world.random.randbytes(30_000) for _ in range(8)]
-    assert await device.run(script(device.grid)) == texts
+    await device.run(script(device.grid))
 
 
 @simulated(servers=40, group_bits=0, packets=True, converges=False)
