@@ -21,11 +21,22 @@ Going through the other modes showed more of the kind:
 | Knowing a commit by a write of 24 bytes | Lost one of 18, since the kernel splits writes |
 | Knowing it by the end of a frame that has a size | Saves too early if the transaction has overwritten its own frames. SQLite then writes the checksums last |
 | Failing the write and dropping its frames | The kernel reported the first part of a split write as done. SQLite wrote the rest again, which no longer looked like a commit and succeeded. So that write fails too |
+| Knowing a database only by SQLite's locks | A second tester used `nolock=1` and `vfs=unix-dotfile`, and got a malformed database. It is now also known by its first bytes, or by its log's being opened |
 | Refusing a `write` once the unsaved changes exceed the free quota (argued) | It knows nothing of outages, the ceiling or other devices |
 | Saving every write to a locked database (argued) | It would show the commits of a program that has no journal, never syncs and never unlocks. But the mount cannot tell that mode beforehand, and a failure would leave half a transaction in modes that are now saved whole |
 
 That last mode (`MEMORY` or `OFF`, with `synchronous=OFF` and `locking_mode=EXCLUSIVE`) is not safe on a disk either, where a crash of the program can damage it. Its commits are saved at once if they grow the file, which is what a quota refuses. Others wait for that, for 5 s of rest, or for the close.
 
-**Cost.** Each commit now waits for a save, or with a journal for two or three. Not syncing no longer makes commits quick. `python bench/sqlite_commits.py` measures it.
+**Cost.** Each commit now waits for a save, or with a journal for two or three. Not syncing no longer makes commits quick. These are commits a second by `python bench/sqlite_commits.py`, on 32 quiet cores and loopback, in three runs in turn:
 
-**Tests.** `mount/test_commits.py`, in 43 modes, with and without room.
+| Journal and syncs | 0.8.0 | Now |
+|---|---|---|
+| WAL, `NORMAL` | 394, 511, 517 | 112, 125, 113 |
+| WAL, `OFF` | 437, 583, 516 | 120, 124, 121 |
+| WAL, `FULL` | 113, 137, 129 | 113, 144, 120 |
+| `DELETE`, `FULL` | 15.0, 16.5, 15.4 | 14.4, 15.8, 14.4 |
+| `DELETE`, `OFF` | 19.9, 21.3, 20.0 | 16.0, 18.4, 15.6 |
+| `TRUNCATE`, `NORMAL` | 22.4, 25.1, 24.2 | 22.8, 24.0, 24.1 |
+| `MEMORY`, `OFF` | 175, 206, 197 | 76, 80, 79 |
+
+**Tests.** `mount/test_commits.py`, in 47 modes, with and without room.

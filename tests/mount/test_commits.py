@@ -25,12 +25,13 @@ class Mode(NamedTuple):
     sync: str
     locking: str = "normal"
     more: str = ""
+    options: str = ""
 
     def __str__(self):
         return " ".join(filter(None, self))
 
     def connect(self, path):
-        database = sqlite3.connect(path, isolation_level=None, timeout=200)
+        database = sqlite3.connect(f"file:{path}?{self.options}", uri=True, isolation_level=None, timeout=200)
         settings = f"locking_mode={self.locking}", f"synchronous={self.sync}", f"journal_mode={self.journal}", self.more
         for setting in filter(None, settings):
             database.execute(f"PRAGMA {setting}").fetchall()
@@ -47,6 +48,10 @@ MODES = [
     Mode("delete", "off", more="mmap_size=100000000"),
     Mode("memory", "off", "exclusive", "mmap_size=100000000"),
     Mode("persist", "off", more="journal_size_limit=0"),
+    Mode("delete", "off", options="vfs=unix-dotfile"),
+    Mode("delete", "full", options="vfs=unix-dotfile"),
+    Mode("truncate", "off", options="nolock=1"),
+    Mode("wal", "normal", "exclusive", options="vfs=unix-none"),
 ]
 SIGNLESS = Mode("memory", "off", "exclusive"), Mode("off", "off", "exclusive")
 """Nothing shows a commit of theirs that does not grow the file. On a disk, a crash of the program can damage it."""

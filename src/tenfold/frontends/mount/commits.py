@@ -10,7 +10,8 @@ The grid may still refuse the write. So each step that SQLite cannot take back s
 | Giving up the exclusive lock | The database |
 | The write that completes a database's growth | The database |
 
-The last is the only sign of a commit by a program that has no journal on disk, does not sync and never unlocks.
+The last is the only sign of a commit by a program that has no journal on disk, does not sync, and never unlocks.
+A database is known by its locks, its first bytes or its log's being opened, since SQLite can be told not to lock.
 Besides, a database is never saved ahead of its journal: see `Files._save_journal`.
 
 A write whose save is refused fails alone, as on a full disk. SQLite rolls back, and can go on when there is room.
@@ -19,10 +20,10 @@ A write whose save is refused fails alone, as on a full disk. SQLite rolls back,
 import contextlib
 from collections.abc import AsyncIterator
 from fcntl import F_WRLCK
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from tenfold.base import database_files
-from tenfold.base.database_files import JOURNAL, LOCK_BYTES, WAL, WalWriter
+from tenfold.base.database_files import JOURNAL, LOCK_BYTES, SQLITE_MAGIC, WAL, WalWriter
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
@@ -33,6 +34,7 @@ from tenfold.frontends.mount.ranges import Lock
 class Commits:
     def __init__(self, files: Files) -> None:
         self._files = files
+        self._databases: WeakSet[OpenFile] = WeakSet()
         self._wals: WeakKeyDictionary[OpenFile, WalWriter] = WeakKeyDictionary()
         self._refused: WeakKeyDictionary[OpenFile, tuple[int, int]] = WeakKeyDictionary()
         """For a WAL whose last write has failed, the offset and the errno."""
@@ -42,7 +44,7 @@ class Commits:
     async def before_lock(self, handle: Handle, lock: Lock) -> None:
         if lock.flock or lock.last != LOCK_BYTES[-1] or lock.first not in LOCK_BYTES:
             return
-        handle.shared.is_sqlite = True
+        self._note_database(handle.shared)
         held = [(one.owner, one.kind, one.last) for one in handle.shared.ranges.locks]
         if lock.kind != F_WRLCK and (lock.owner, F_WRLCK, lock.last) in held and handle.view.unreported:
             await self._files.save(handle)
@@ -53,7 +55,13 @@ class Commits:
 
     async def after_open(self, opened: Handle) -> None:
         """Connections share an index of the WAL. One whose WAL has failed would take its own frames for the next's."""
-        if opened.writes and self._database_of(opened.named.parent, opened.named.entry.name):
+        folder, name = opened.named.parent, opened.named.entry.name
+        if not (opened.writes and name.endswith((JOURNAL, WAL))):
+            return
+        for one in self._files.handles.values():
+            if one.may_map and one.process == opened.process and _has_log(one, folder, name):
+                self._note_database(one.shared)
+        if self._database_of(folder, name):
             for other in [one for one in opened.shared.handles if one.view.failure and one.view is not opened.view]:
                 other.view.unreadable = True
                 await self._files.pages.drop(other.node)
@@ -90,7 +98,8 @@ class Commits:
             await self._after_wal_write(handle, offset, len(data))
         elif database and ends_log:
             await self._files.save(handle)
-        elif handle.shared.is_sqlite:
+        elif handle.shared.is_sqlite or (handle.may_map and not offset and data[: len(SQLITE_MAGIC)] == SQLITE_MAGIC):
+            self._note_database(handle.shared)
             await self._after_database_write(handle, offset, data)
 
     async def _after_wal_write(self, handle: Handle, offset: int, length: int) -> None:
@@ -112,13 +121,19 @@ class Commits:
         if offset + len(data) == self._stated_sizes.get(handle.shared, 0) > handle.view.saved.size:
             await self._files.save(handle, survives_refusal=True)
 
+    def _note_database(self, shared: OpenFile) -> None:
+        shared.is_sqlite = True
+        self._databases.add(shared)
+
     def _database_of(self, folder: Node | None, name: str) -> Handle | None:
-        """The handle through which SQLite has locked the database whose journal or WAL has this name."""
+        """The handle through which SQLite uses the database whose journal or WAL has this name."""
         if not name.endswith((JOURNAL, WAL)):
             return None
-        wanted = database_files.database_of(name)
-        holders = (one for shared in self._files.leased if shared.is_sqlite for one in shared.holders)
-        for handle in holders:
-            if any(node.entry.name == wanted and node.lies_in(folder) for node in (handle.named, handle.node)):
-                return handle
-        return None
+        users = (one for shared in self._databases for one in (*shared.holders, *shared.handles[::-1]))
+        found = (one for one in users if (one.may_map or one.locks) and one.is_changeable)
+        return next((one for one in found if _has_log(one, folder, name)), None)
+
+
+def _has_log(handle: Handle, folder: Node | None, name: str) -> bool:
+    wanted = database_files.database_of(name)
+    return any(node.entry.name == wanted and node.lies_in(folder) for node in (handle.named, handle.node))

@@ -50,7 +50,7 @@ class OpenFile:
     side: Side | None = None
     """Whose database it is, once this mount has claimed it."""
     is_sqlite: bool = False
-    """A program has locked it as SQLite does."""
+    """A program here uses it as a SQLite database."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
