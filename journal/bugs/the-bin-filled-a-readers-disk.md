@@ -13,6 +13,8 @@ The opposite fault was known: a file that was in a trash got no copy, so the las
 | Binning whatever goes to a trash | Every removal would warn of "last copies" on every other device |
 | Asking about every hidden copy at each pass | A removed tree of 100,000 files would cost as many reads. Six are sampled each minute instead, and more as long as some are found gone |
 
+A second tester found two faults in the first cure. A fetch that could not fit anyway erased every spare copy, and a week-old one was erased without asking.
+
 **Cost.** A removal frees a device's disk only after a week, as far as a tenth of its free space goes. While it has hidden copies, a folder reads six headers a minute.
 
 **Limits.** A file that is edited in place all day still fills the bin, since the grid keeps one version an hour. Where the system does not tell whether a file is open, a removed one stays in `.tenfold-sync/replaced` for up to 30 days, and is not moved to the bin.

@@ -161,6 +161,12 @@ async def test_the_spare_copy_of_what_a_trash_has_is_erased_after_a_week(a, tras
     assert not spare_copies(a) and not a.binned()
 
 
+async def test_a_week_old_spare_copy_goes_to_the_bin_if_its_trash_has_been_emptied(a, live, trashed, monkeypatch):
+    monkeypatch.setattr(binning, "HIDDEN_S", -1), live.cli("trash", "empty", a.cap)
+    await a.once_in_process()
+    assert a.binned() == {"d/e/photo": [b"photo"], "letter": [b"letter"]}
+
+
 def test_a_spare_copy_whose_note_is_lost_goes_to_the_bin(a, trashed):
     a.write({".tenfold-sync/spare/0123": b"unknown"}), a.once()
     assert a.binned() == {"recovered": [b"unknown"]}
@@ -189,6 +195,11 @@ async def test_a_spare_copy_stays_while_the_grid_does_not_say_whether_it_has_it(
     monkeypatch.setattr(binning, "has_version", fail), shrink_disk(monkeypatch, a, 11)
     await a.once_in_process()
     assert spare_copies(a) == [b"letter", b"photo"]
+
+
+async def test_no_spare_copy_gives_way_to_a_file_that_cannot_fit_anyway(a, root, trashed, monkeypatch):
+    (root / "film").put(bytes(2000)), shrink_disk(monkeypatch, a, 1000)
+    assert "film" in (await a.once_in_process()).problems and spare_copies(a) == [b"letter", b"photo"]
 
 
 def drafts(count):

@@ -1,10 +1,10 @@
 """What becomes of a folder's spare copies.
 
-1. Together they take at most a tenth of what they leave free, and they give way to any fetch. The oldest go first.
-2. One is erased for room only if the grid has just said that it has that version. If it has not, the copy is a last
+1. Together they take at most a tenth of what they leave free, and give way to a fetch that then fits.
+2. The oldest go first, and only if the grid has just said that it has that version. If it has not, the copy is a last
    copy from then on, and lies in the bin. If the grid does not answer, the copy stays as it is.
 3. A few of the hidden ones are asked about each minute, so that they show in the bin once their trash is emptied.
-4. A hidden one is erased after a week, which is how long the bin would have kept it had there been no trash.
+4. A hidden one is erased after a week, on the same condition.
 """
 
 import asyncio
@@ -40,11 +40,14 @@ class Binning:
         self._began_s, self._asked_at = time.time(), -math.inf
 
     async def make_room(self, size: float) -> None:
-        """Frees so many bytes, as far as rule 2 lets it."""
-        if size <= 0:
-            return
+        """Frees so many bytes, as far as rule 2 lets it. Nothing goes if all would be too little."""
+        if 0 < size <= self._spares.size_bytes:
+            await self._erase(list(self._spares.by_file.values()), size)
+
+    async def _erase(self, spares: Sequence[Spare], size: float) -> None:
+        """The first of these, until so much is free."""
         async with self._turn:
-            waiting, unanswered = deque(self._spares.by_file.values()), 0
+            waiting, unanswered = deque(one for one in spares if one.file in self._spares.by_file), 0
             while size > 0 and waiting and unanswered < _SAMPLED:
                 oldest, left = list[Spare](), size
                 while left > 0 and waiting and len(oldest) < _AT_ONCE:
@@ -56,9 +59,11 @@ class Binning:
 
     async def tidy(self) -> None:
         spares, now_s = self._spares, time.time()
-        for spare in list(takewhile(lambda one: one.twin.since_s < now_s - HIDDEN_S, spares.by_file.values())):
-            if not spare.is_binned or spare.twin.since_s < now_s - (bins.DAYS + 1) * 86_400:
-                spares.keep(spare) if spare.is_binned else spares.erase(spare)
+        old = list(takewhile(lambda one: one.twin.since_s < now_s - HIDDEN_S, spares.by_file.values()))
+        for spare in old:
+            if spare.is_binned and spare.twin.since_s < now_s - (bins.DAYS + 1) * 86_400:
+                spares.keep(spare)  # The bin has erased it.
+        await self._erase([spare for spare in old if not spare.is_binned], math.inf)
         if not spares.by_file:
             return
         disk = shutil.disk_usage(self._place)
