@@ -32,6 +32,8 @@ class SimServer(Machine):
         self.key_drive = Drive(random.Random(self.key))
         """Where its keys are, which a lost or restored disk leaves alone."""
         self.is_log_apart = False
+        self.has_reserve = False
+        """As on a local grid. Without one, a disk that is filled is in the state after its reserve has been used up."""
         """Whether its next start puts the log on the key drive."""
         self.server = None
         self.roster = None
@@ -137,7 +139,8 @@ class SimServer(Machine):
             self.disks += self.rotted
             keys = SimDisk(self.key_drive, host.loop)
             try:
-                store = Store.open(SimDisk(self.drive, host.loop), keys=KeyFolder(keys, self.key, self.is_log_apart))
+                beside = KeyFolder(keys, self.key, self.is_log_apart)
+                store = Store.open(SimDisk(self.drive, host.loop), keys=beside, has_reserve=self.has_reserve)
             except StoreError:
                 if self.drive.capacity_bytes == CAPACITY_BYTES:
                     raise

@@ -25,6 +25,8 @@ KEY_REPLACED = (
     "the roster lists a key for this server that it does not have; ask the keeper for its new invitation"
     " ('tenfold coop code --server', or else 'rekey'), give that to 'tenfold server rekey', and start the server again"
 )
+GRID_FILE = "grid.json"
+"""At the top of a local grid's folder."""
 
 
 class ServerFolder(msgspec.Struct, frozen=True):
@@ -61,6 +63,10 @@ class ServerFolder(msgspec.Struct, frozen=True):
         """The most that it stores. Earlier versions keep the room that a roster has lately taken."""
         former = former_bytes(Envelope.open(self.roster_raw).lowerings, self.identity.key, time.time())
         return self.settings.disk_bytes or max(self.entry.capacity_bytes, former or 0)
+
+    @property
+    def is_of_local_grid(self) -> bool:
+        return (self.path.resolve().parent.parent / GRID_FILE).exists()
 
     @property
     def never_started(self) -> bool:

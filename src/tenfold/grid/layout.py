@@ -26,7 +26,7 @@ from tenfold.config.gateway import Sites, sites_in
 from tenfold.config.keys import keep_roster
 from tenfold.config.private import write_private
 from tenfold.config.running import last_pid
-from tenfold.config.server import create_server, load_server
+from tenfold.config.server import GRID_FILE, create_server, load_server
 from tenfold.config.settings import SETTINGS_FILE, read_settings
 from tenfold.errors import BadInputError
 from tenfold.grid import ports
@@ -34,7 +34,6 @@ from tenfold.net.names import split_address
 from tenfold.protocol.membership.placement import RINGS
 from tenfold.protocol.wire.features import FEATURES, REQUIRED
 
-GRID_FILE = "grid.json"
 MEMBER, GATEWAY = "member", "gateway"
 QUOTA_BYTES = 10**15
 MANY_SERVERS = 100

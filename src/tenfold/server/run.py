@@ -100,7 +100,11 @@ async def _serve(
         stack.callback(keys.close)
         beside = KeyFolder(keys, folder.entry.key, settings.is_log_apart)
         store = Store.open(
-            FolderDisk(settings.data, stalls), folder.disk_bytes, beside, is_own_disk=bool(settings.mount)
+            FolderDisk(settings.data, stalls),
+            folder.disk_bytes,
+            beside,
+            is_own_disk=bool(settings.mount),
+            has_reserve=not folder.is_of_local_grid,  # Those share one disk, and would only take room from each other.
         )
         stack.push_async_callback(store.close)
         store.set_limits(folder.disk_bytes, folder.listed_bytes)
