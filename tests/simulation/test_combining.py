@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.read.snapshot import Stat
 from tenfold.client.write import combiner
 from tenfold.errors import ConflictError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.authors import appenders_of
@@ -130,7 +131,7 @@ async def test_a_combiner_does_not_take_the_others_appends_for_its_own(world):
     stats = await asyncio.gather(*(file.append(b"line\n") for file in files))
     [header] = combined_versions(world)
     [file] = [file for file, stat in zip(files, stats, strict=True) if stat.version == header.id.hex()]
-    [before] = [stat for stat in stats if stat.version == header.parent.hex()]
+    before = Stat.of(world.headers[header.parent])
     assert file.file.own_through(before) == before.sequence
 
 

@@ -61,12 +61,17 @@ def test_relays_also_reach_the_councillors_that_a_save_and_a_read_need(servers, 
 
 @simulated(packets=True)
 async def test_replayed_datagrams_bring_a_restarted_server_an_early_write_again(world):
-    file = await world.device().create(b"_")
+    async def restart_all():
+        for server in world.servers:
+            server.kill()
+            server.start()
+        await asyncio.sleep(5)
+
+    await (device := world.device()).create(b"A process's first request asks for the time, and is no write.")
+    await restart_all()
+    file = await device.create(b"_")
     await file.append(b"A")
-    for server in world.servers:
-        server.kill()
-        server.start()
-    await asyncio.sleep(5)
+    await restart_all()
     again = []
     world.hold(Write, where=again.append, sources=[file.device])
     world.network.jitter_s = 0.0  # So that no request overtakes its opening.

@@ -199,16 +199,19 @@ async def test_holders_that_adopt_an_erased_version_learn_when_it_was_replaced(w
 
 
 @pytest.mark.parametrize("is_held", [False, True], ids=["for no midnight", "for an earlier one"])
+@pytest.mark.parametrize("is_erased", [False, True], ids=["kept", "erased"])
 @on_device(converges=False)
-async def test_a_former_holder_of_release_0_8_0_is_not_kept_waiting_with_outlived_midnights(world, grid, is_held):
+async def test_a_former_holder_of_release_0_8_0_is_not_kept_waiting_with_outlived_midnights(
+    world, grid, is_held, is_erased
+):
     file = await grid.create(b"old")
     old, first = await file.own_header(), today(grid) + 1
     await later(world, is_held, reviewed=False)
-    await overwrite_and_forget(file)
+    await (overwrite_and_forget(file) if is_erased else file.replace(b"new"))
     await asyncio.sleep(5)
     await later(world, 2, reviewed=False)
     (giver, heir, *_), slept = world.holders(file), Nights(first, today(grid))
-    late = Listed(old.sequence, old.id, 0, 0, 0, True, nights=slept, is_only_held=True)
+    late = Listed(old.sequence, old.id, 0, 0, 0, True, nights=slept, is_only_held=is_erased)
     answer(giver, GetKept, lambda _, reply: replace(reply, versions=[late]))
     request = MendKept(file.cap.index, versions=(old.id,), nights=(slept,))
     reply = await giver.run(giver.server.shares.peers.ask(heir.key, request, 20))

@@ -14,6 +14,7 @@ from tenfold.protocol.wire.history_messages import KeptCustody, MendKept
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.history.holds import Holds
 from tenfold.server.history.lists import KeptList
+from tenfold.server.history.rebuilding import Shortfall
 from tenfold.server.membership import Membership
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError, Urgency
@@ -24,13 +25,14 @@ Whole = dict[tuple[bytes, int], Nights]
 """By version and share, the midnights of the copies that lack nothing."""
 
 
-def with_outlived(custody: KeptCustody, request: MendKept, outlived: Mapping[bytes, int]) -> KeptCustody:
+def with_outlived(custody: KeptCustody, request: MendKept, found: Shortfall) -> KeptCustody:
     """Counts the midnights at which a version was outlived as taken. Release 0.8.0 would wait for those in vain."""
     verdicts, taken = custody.verdicts.copy(), list(custody.nights)
     for at, (version, wanted) in enumerate(zip(request.versions, request.nights, strict=False)):
-        if (night := outlived.get(version)) is None:
+        if (night := found.outlived.get(version)) is None:
             continue
-        if night <= wanted.first and verdicts[at] is Custody.LACKING:
+        is_needless = verdicts[at] is Custody.LACKING and version not in found.named
+        if night <= wanted.first and (is_needless or verdicts[at] is Custody.WHOLE):
             verdicts[at], taken[at] = Custody.WHOLE, wanted
         elif verdicts[at] is Custody.WHOLE and night - 1 <= taken[at].last < wanted.last:
             taken[at] = Nights(taken[at].first, wanted.last)

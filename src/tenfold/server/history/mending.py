@@ -414,7 +414,7 @@ class Mender:
         if result and has_sat and request.versions:
             excuses = dict.fromkeys(request.versions, await self._excuse(index)) | want.shortfall.declined
             custody = await self._custodian.verdicts(index, request.versions, excuses, _REPORT_S)
-            return with_outlived(custody, request, want.shortfall.outlived) if custody else KeptLacking(0)
+            return with_outlived(custody, request, want.shortfall) if custody else KeptLacking(0)
         if result is Result.FAILED and want.futile:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
         if result is not Result.DONE:

@@ -86,7 +86,9 @@ class Shortfall:
     declined: dict[bytes, Custody] = field(default_factory=dict)
     """The versions that its last try chose to do without."""
     outlived: dict[bytes, int] = field(default_factory=dict)
-    """Those that are only held, with the midnight from which its last try found each outlived."""
+    """With the midnight from which its last try found each outlived."""
+    named: set[bytes] = field(default_factory=set)
+    """Those of them that some server keeps as history."""
 
 
 class _Origin(NamedTuple):
@@ -208,7 +210,8 @@ class Rebuilder:
             await lists.ask_all((*lists.holders.servers, *self._membership.all_former(lists.index)))
         testimony = Testimony(lists.listings.values(), whole)
         ends = ((one, testimony.outlived_from(testimony.numbered(one))) for one in lists.holds)
-        shortfall.outlived = {one: night for one, night in ends if night < NEVER and one not in lists.offers}
+        shortfall.outlived = {one: night for one, night in ends if night < NEVER}
+        shortfall.named = shortfall.outlived.keys() & lists.offers.keys()
 
         def left(one: Kept) -> Nights:
             return testimony.until_outlived(Version(one.sequence, one.id), one.nights)
