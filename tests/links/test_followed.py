@@ -85,11 +85,7 @@ def test_fresh_keys_end_a_link_and_everyone_is_told(grid, member, top, visitor, 
     assert listed(grid, link.address)["ended"]
     assert [link.id, "ended"] in [line.split()[:2] for line in grid.cli("link", "list").text.splitlines()]
     assert status_of(grid, link.address, file) == 410
-    if name == "team":
-        assert "This link has ended" in visitor.open(link.address)
-    else:
-        visitor.open(link.address)
-        assert "no longer shared" in visitor.download("plan")
+    assert "This link has ended" in visitor.open(link.address)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="revoking a link changes no key")
@@ -103,11 +99,23 @@ def test_a_revoked_links_keys_open_no_later_save(member, top):
         kept.read()
 
 
-def test_a_link_has_ended_while_its_folder_is_out_of_its_share(grid, member, top, visitor):
+def test_a_link_ends_when_its_folder_is_moved_out_of_its_share(grid, member, top, visitor):
     (top / "shared/d").mkdir(parents=True)
     (top / "shared/d/f").put(b"f")
     (top / "shared").read_cap()
     address = member.links.create(top / "shared/d", follow=True).address
     grid.cli("mv", top / "shared/d", top / "d")
-    assert listed(grid, address)["ended"] and not files_of(member, address)
+    assert listed(grid, address)["ended"]
     assert "This link has ended" in visitor.open(address)
+
+
+@pytest.mark.parametrize("name", ["d", "d/f"])
+def test_a_link_that_has_ended_does_not_come_back_from_the_trash(grid, member, top, name):
+    (top / "d").mkdir()
+    file = (top / "d/f").create(b"f")
+    address = member.links.create(top / name, follow=True).address
+    grid.cli("rm", "-r", top / name)
+    assert listed(grid, address)["ended"]
+    grid.cli("trash", "restore", top / name)
+    assert listed(grid, address)["ended"]
+    assert status_of(grid, address, file) == 410

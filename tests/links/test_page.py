@@ -56,7 +56,9 @@ def test_a_followed_folder_gives_every_shape_of_file_and_its_last_save(member, t
     (top / "d/holes").remove()
     assert visitor.download("holes").startswith(("This file has been removed", "This file is not part"))
     (top / "d").unshare()
-    assert visitor.download("empty").startswith(("This file has been removed", "This file is not part"))
+    assert visitor.download("empty").startswith(
+        ("This file has been removed", "This file is not part", "This link has ended")
+    )
 
 
 def test_a_followed_file_shows_what_a_dead_mover_has_put_in_its_place(member, top, visitor):

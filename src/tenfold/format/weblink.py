@@ -9,7 +9,7 @@ import base64
 import binascii
 import re
 import struct
-from typing import Literal, NamedTuple, Self
+from typing import NamedTuple, Self
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -79,8 +79,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     is_folder: bool
     files: tuple[Listed, ...]
-    state: Literal["", "ended", "partial"] = ""
-    """Of a followed folder: it is gone, or has files that the link cannot take."""
+    is_partial: bool = False
+    """A followed folder has files that the link cannot take."""
 
 
 class Record(NamedTuple):

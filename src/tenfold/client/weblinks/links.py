@@ -17,7 +17,6 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import PathError, finishing, preparing
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.shortages.remnants import delete_even_if_lost, is_lost
-from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.weblinks import contents
 from tenfold.client.weblinks.register import Register, Row
 from tenfold.client.weblinks.renewing import Renewing
@@ -156,7 +155,7 @@ class Links:
         """Returns the rows that have not expired."""
         rows = await self._free_expired(await self._register.read())
         for row in rows:
-            if row.is_ready and row.follows:
+            if row.is_ready and row.follows and not row.has_ended:
                 await _or_warn(partial(self._renew, row), f"the link to {row.path} may show an older list of files")
         return await self._living() if any(row.follows for row in rows) else rows
 
@@ -207,50 +206,44 @@ class Links:
     # ---- Renewing and ending ----
 
     async def _renew(self, row: Row) -> None:
-        """It looks again after each save, since another device may have seen a later change and found no need."""
-        file = self._member.file(row.record)
+        """It looks again after each save, since another device may have seen a later change and found no need.
+
+        A link whose file or folder is gone ends for good. It never takes a fresh key, since whoever was removed may
+        have its address, and it does not return from the trash, since its member has been told that it has ended.
+        """
+        member, file = self._member, self._member.file(row.record)
         for _ in range(_RENEWAL_ATTEMPTS):
             try:
                 async with file.snapshot() as version:
                     old = Record.parse(await version.read()).manifest(row.code.key)
             except DeletedError:
-                return await self._note(row, has_ended=True)
-            if row.followed and await presence(self._member.file(row.followed)) is Presence.DELETED:
-                await file.delete(missing_ok=True)  # It cannot come back, as one in a trash can.
-                continue
+                break
+            if not await contents.is_served(member, (row.followed or old.files[0]).index):
+                await file.delete(missing_ok=True)
+                break
             if not row.followed:
-                return await self._note(row, has_ended=not await contents.is_served(self._member, old.files[0].index))
-            new, problem = await self._manifest_now(row, row.followed, old)
-            if new == old:
-                if problem:
-                    log.warning("the link to %s lacks the newer files: %s", row.path, problem)
-                return await self._note(row, has_ended=new.state == "ended")
+                return
             with suppress(ConflictError, DeletedError):
+                new, problem = await self._manifest_now(row, row.followed, old)
+                if new == old:
+                    if problem:
+                        log.warning("the link to %s lacks the newer files: %s", row.path, problem)
+                    return
                 await file.replace(self._record(row, new), if_version=version.stat.version)
+        else:
+            return
+        if await self._register.update(replace(row, has_ended=True)):
+            log.warning("link %s to %s has ended, since that was removed or has fresh keys", _id(row), row.path)
 
     async def _manifest_now(self, row: Row, folder: Cap, old: Manifest) -> tuple[Manifest, TenfoldError | None]:
-        """What has left the folder is dropped even if nothing can be added, in which case the reason comes too.
-
-        The link never takes a folder's fresh key, since whoever was removed from that may have its address.
-        """
-        found = None
-        if await contents.is_served(self._member, folder.index):
-            with suppress(DeletedError):
-                found = await contents.files_under(self._member.path(folder), is_limited=False)
-        if found is None:
-            return replace(old, files=(), state="ended"), None
+        """What has left the folder is dropped even if nothing can be added, in which case the reason comes too."""
+        found = await contents.files_under(self._member.path(folder), is_limited=False)
         try:
-            new = replace(old, files=await contents.followed_in(self._member, found, old.files), state="")
+            new = replace(old, files=await contents.followed_in(self._member, found, old.files), is_partial=False)
             self._record(row, new)  # That refuses a list which is too long.
             return new, None
         except TenfoldError as error:
-            return replace(old, files=contents.still_in(found, old.files), state="partial"), error
-
-    async def _note(self, row: Row, *, has_ended: bool) -> None:
-        if has_ended != row.has_ended and await self._register.update(replace(row, has_ended=has_ended)) and has_ended:
-            log.warning(
-                "link %s to %s has ended, since that was removed, has fresh keys or was taken back", _id(row), row.path
-            )
+            return replace(old, files=contents.still_in(found, old.files), is_partial=True), error
 
     async def _living(self) -> list[Row]:
         expired = await self._expired(rows := await self._register.read())

@@ -31,7 +31,7 @@ class Row(msgspec.Struct, frozen=True):
     """The read cap of the folder that it follows."""
     is_ready: bool = False
     has_ended: bool = False
-    """What it follows was gone at the last renewal."""
+    """What it follows is gone, and its record is deleted."""
 
     @property
     def record(self) -> WriteCap:

@@ -93,12 +93,11 @@ export async function openLink(gateway, fragment) {
   const cipher = await crypto.subtle.importKey("raw", key, "AES-GCM", false, ["decrypt"]);
   const text = await crypto.subtle.decrypt({ name: "AES-GCM", iv: sealed.subarray(0, NONCE) }, cipher, sealed.subarray(NONCE))
     .catch(() => Promise.reject(new Refusal("This link has the wrong key. Ask its sender for it again.")));
-  const { name, is_folder: isFolder, files, state } = jsonIn(text);
-  if (state === "ended") throw new Refusal("This link has ended: its folder was removed, or is no longer shared. Ask its sender for a new one.");
+  const { name, is_folder: isFolder, is_partial: isPartial, files } = jsonIn(text);
   const listed = ({ path, size, index, key, floors }) => ({
     path: path || name,
     size,
     open: async () => (checkDate(), openFile(gateway, ticket, fromBase64(index), fromBase64(key), floors)),
   });
-  return { name, isFolder, expires, isPartial: state === "partial", files: files.map(listed) };
+  return { name, isFolder, expires, isPartial, files: files.map(listed) };
 }
