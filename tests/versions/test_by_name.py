@@ -117,7 +117,6 @@ async def test_a_restore_does_not_pass_a_link_that_has_taken_a_real_names_place(
     assert (await texts(root), await stolen.read()) == ({"papers/f": b"home/papers/f"}, b"junk")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a first version is older than its name")
 @on_device()
 async def test_a_first_version_is_not_restored_through_a_link_that_took_its_name_that_day(world, grid):
     top = await tree(grid, "home/draft", "outside/other")

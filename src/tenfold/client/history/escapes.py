@@ -34,7 +34,14 @@ async def refuse_escapes(path: Location, way: list[Entry], time_us: int) -> None
 
 
 async def _was_real(names: Names, link: Location, time_us: int) -> bool:
-    """Its directory's version of that very time may not be kept, so the midnights that are held since count too."""
+    """Its directory's version of that very time may not be kept, so the midnights that are held since count too.
+
+    So do all kept versions since. A file's first version is older than its name.
+    """
+    holder = (await link.parent.entry()).cap
+    rows = await names.held_by(holder, link.name) if isinstance(holder, WriteCap) else []
+    if any(row.counted and at_us > time_us for at_us, row in rows):
+        return True
     midnights = (night * DAY_US for night in nights_held(link.grid.peers.host.wall_us() // 10**6))
     for at_us in time_us, *(one for one in midnights if one > time_us):
         if (await names.held(link, at_us)).then[-1].counted:
