@@ -181,8 +181,8 @@ class Walk:
         unfiled: list[Item] = []
         if directory := place.directory:
             file = self._session.file(directory)
-            self.versions[directory], entries, hidden = await listing(self._session, directory, place=place)
-            if moves := _moves_in(file.last_seen, self.versions[directory]):
+            self.versions[directory], entries, hidden = listed = await listing(self._session, directory, place=place)
+            if moves := _moves_in(file.last_seen, listed):
                 self._moves[directory] = moves
             self.hidden += [Edge(directory, row) for row in hidden if not is_bound_for_trash(row)]
             items = [Item(place, directory, entry, entry.name) for entry in entries]
@@ -238,12 +238,12 @@ def unfiled_item(place: Place, row: Entry) -> Item | None:
     return _item(place, place.trash, entry_for(row, place.directory), row)
 
 
-def _moves_in(seen: Stat | None, listed: str) -> object:
-    """A listing has no version while a move is open, or if its directory is gone, as it is after fresh keys."""
-    if not (seen and seen.header and listed in ("", seen.version)):
-        return (listed,)
-    last = Header.parse(seen.header).section(Tag.MOVES)
-    return last if listed else (last, "undecided")
+def _moves_in(seen: Stat | None, listed: Listing) -> object:
+    """A directory that is gone may have got fresh keys, and so hides what is in it, as a move does."""
+    is_gone = not (listed.version or listed.entries)
+    if is_gone or not (seen and seen.header and listed.version in ("", seen.version)):
+        return (listed.version,)
+    return Header.parse(seen.header).section(Tag.MOVES)
 
 
 def _item(place: Place, trash: WriteCap, entry: Entry, row: Entry | None = None) -> Item | None:

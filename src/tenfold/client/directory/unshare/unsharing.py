@@ -98,6 +98,11 @@ class OtherNamesError(PathError):
         self.paths = names
 
 
+class SealLiftedError(ConflictError):
+    def __init__(self) -> None:
+        super().__init__("a restore, another unsharing or a long pause has let files be moved in the tree")
+
+
 class _NameChangedError(ConflictError):
     pass
 
@@ -199,10 +204,14 @@ class Unsharing:
         """Each fresh directory, by its own cap and by its trash's."""
         self._crowded: list[list[Name]] | None = None
         """The files that had no room beside the other copies, if they are to be tried alone."""
+        self._first_met: dict[WriteCap, set[Cap]] = {}
+        """The caps in each fresh directory, when it was first listed. Any that come later were made under its key."""
         self._looks = Counter[WriteCap]()
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
         self._refused: removed_links.Refusals = {}
+        self._unlinked: removed_links.Refusals = {}
+        """The files of which a hard link has been removed since the tree's trashes were read."""
 
     async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
@@ -256,7 +265,7 @@ class Unsharing:
             await making(lambda sections: session.file(seal.cap).create(b"", None, new_key=False, sections=sections))
             yield
             if not await seal.holds(session):
-                raise ConflictError("a restore, another unsharing or a long pause has let files be moved in the tree")
+                raise SealLiftedError
         finally:
             error = await asyncio.shield(top.holder.give_up(row))
         if error:
@@ -274,10 +283,29 @@ class Unsharing:
         with suppress(TenfoldError):  # The other name may be only what an older release's dead move has left.
             await self._session.trash.settle_names(*(names[0].entry for names in left))
         left = await self._move_each([name for names in left for name in names])
+        if self._heirs and (fresh := self._links.moved.get(top[0].entry.write_cap.index)):
+            left = await self._move_relinked(fresh, left)
         if self._heirs and self._copies_links:  # Or whoever is to be removed could keep a file by linking to it.
             await outward_links.split_off(self._session, chain(*left), self._links.moved.values())
             return []
         return [names[0].entry for names in left]
+
+    async def _move_relinked(self, top: WriteCap, left: list[list[Name]]) -> list[list[Name]]:
+        """Named people go on making and removing hard links, as git does. So what is left is sought again."""
+        before: set[Entry] = set()
+        for _ in range(_ATTEMPTS):
+            if not (caps := {*self._unlinked, *(names[0].entry.cap for names in left)}):
+                break
+            walk = await Walk(self._session).through([Place.of(top)])
+            if await _count_removed_links(self._session, top, walk, only=caps):
+                walk = await Walk(self._session).through([Place.of(top)])
+            items = [item for item in walk.items if item.entry.counted and caps & {*item.entry.caps}]
+            if any(item.row for item in items) or (items and before == (before := {item.entry for item in items})):
+                break
+            self._unlinked.clear()
+            left = await self._move_each([Name(Directory(self._session, item.holder), item.entry) for item in items])
+        self._refusal = self._refusal or next(iter(self._unlinked.values()), None)
+        return left
 
     async def _move_each(self, found: list[Name]) -> list[list[Name]]:
         """With all that is under them. Returns the names of each file that it had to leave."""
@@ -314,7 +342,7 @@ class Unsharing:
             if self._looks[cap] > _ATTEMPTS:
                 raise error
             with suppress(DeletedError):
-                found += await self._names_in(cap)
+                found += [one for one in await self._names_in(cap) if self._first_met[cap] & {*one.entry.caps}]
         old = (name for name in found if not all(cap.index in self._fresh for cap in name.entry.caps))
         return [name for name in old if name.entry.cap not in known]
 
@@ -360,14 +388,16 @@ class Unsharing:
                     return []
                 if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
-                    raise ConflictError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
+                    raise _NameChangedError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
                 raise _NameChangedError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
             former = [*former, *_caps(names)]
         except RefusedError as refusal:
             if not (refusal.reason or isinstance(refusal, removed_links.RemovedLinkError)):
                 raise
             await _call_off_each(names)  # A repeat would fare no better, and the file could never be moved.
-            if self._crowded is None:
+            if self._heirs and inside and isinstance(refusal, removed_links.RemovedLinkError):
+                self._unlinked[entry.cap] = refusal
+            elif self._crowded is None:
                 self._refusal = refusal  # Smaller files may fit.
             else:
                 self._crowded.append([Name(holder, _called_off(old)) for holder, old in names])
@@ -422,6 +452,7 @@ class Unsharing:
         await self._give_up(below, [row for row in replaced if not is_bound_for_trash(row)])
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
+        self._first_met.setdefault(cap, {*_caps(names)})
         if links := [name for name in names if name.entry.cap and not name.entry.counted]:
             self._met[cap] = links
         return [name for name in names if name.entry.cap and name.entry.counted]
@@ -591,7 +622,9 @@ async def _count_removed(session: Session, walk: Walk) -> None:
             await register.count_again()
 
 
-async def _count_removed_links(session: Session, top: WriteCap, walk: Walk) -> bool:
+async def _count_removed_links(
+    session: Session, top: WriteCap, walk: Walk, only: set[Cap | None] | None = None
+) -> bool:
     """Those in the tree's trashes must get fresh keys too, and so must their copies. Returns whether there were any."""
 
     def without_copy(now: Entry | None) -> Entry | None:
@@ -599,7 +632,7 @@ async def _count_removed_links(session: Session, top: WriteCap, walk: Walk) -> b
 
     inside, has_found = outward_links.indexes_inside(top, walk), False
     for item in walk.items:
-        if item.row or not ((copy := item.entry.link_copy) and item.entry.cap):
+        if item.row or not ((copy := item.entry.link_copy) and item.entry.cap) or (only and item.entry.cap not in only):
             continue
         if item.entry.cap.index in inside or await presence(session.file(copy.write_cap)) is Presence.EXISTS:
             has_found = True

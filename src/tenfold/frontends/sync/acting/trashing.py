@@ -95,4 +95,7 @@ class Trashing:
         if not was or (entry.kind is Kind.DIRECTORY and not entry.counted):
             return False
         version = was.remote.content.decode() if entry.kind is was.remote.kind is Kind.FILE else ""
-        return not has_changed(node_of(entry, version), was.remote)
+        node = node_of(entry, version)
+        if entry.ids and was.remote.identity and entry.file_id == self._record.file_id(was.remote.identity):
+            node = msgspec.structs.replace(node, identity=was.remote.identity)  # It has only got a fresh key.
+        return not has_changed(node, was.remote)
