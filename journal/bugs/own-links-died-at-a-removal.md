@@ -8,8 +8,10 @@
 
 **Fix.** Links follow in directories whose keys nobody else has. `rekey` leaves them alone, since a thief has those keys too. Every move out of a share tells the aliases and the grants, from `copying_out.move`. A program whose top or link is marked as moved out looks its name up again.
 
+A tester of that fix found that people followed the copy of a hard link whose file lived on, and did not follow a restore that undid the move. Now they keep the file in the first case, and go back in the second.
+
 **Cost.** Each unsharing reads the member's private directories twice. One that cannot be read gives a warning, and does not hold it up. A running folder takes up to 30 s to follow a moved share.
 
-**Left.** The member's own links, unlike their aliases, do not follow a move out of a share.
+**Left.** The member's own links, unlike their aliases, do not follow a move out of a share. Nor do the owner's grants if a colleague makes the move.
 
 **Tests.** `sharing/test_lasting_ids.py` and `sharing/test_mounts.py`.

@@ -8,7 +8,16 @@
 | A restore to a time before `share remove --links copy` put back the removed person's link, so new files went into their directory | Old links came back with their write caps | Under a directory that has had fresh keys, the copy stays, or else the link only reads |
 | A person who was forgotten while the share was in the trash had it again after a restore, and no list showed that | `share forget` dropped them although it had failed | They stay listed, and the owner's restore finishes the removal |
 
+A tester of these fixes found two more ways, both since closed:
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A colleague's restore by the share's alias still put back a link at its top | The alias has the present key, so the top seemed never to have had another | The key under which the old listing was found counts |
+| A share was moved out of another, a person was removed from it, and a restore brought the original back with that person's keys | The list of people had followed the copy, and forgotten the original | It keeps the original too, with its people as unfinished. That shows only once the original is back |
+
 **Not taken.** Copying what leaves a share in a restore loses the directory's own trash and its earlier versions ([patch](../patches/restore-copies-out-of-a-share.patch)). Moving a tree to fresh keys where it lies in the trash would upload what was deleted, and was not tried.
+
+Refusing that merge for every directory whose cap was ever given out was tried too. It also refused those with only an alias or an unfinished `unshare`, and eight tests that demand the merge failed. Bare caps come back with a restore anyway, so it holds only for named people.
 
 **Cost.** Each restore reads the member's list of people. A member's own link that they had removed before a removal also comes back only for reading.
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tenfold.errors import BadInputError, ReadOnlyError, RefusedError
+from tests.sharing.office import Member
 from tests.sharing.test_reach import link, unfinished
 from tests.sharing.test_removing import office
 from tests.simulation.machines import outcome
@@ -23,6 +24,8 @@ async def texts_seen_by(member):
 @simulated()
 async def test_nothing_is_restored_out_of_a_removed_share_into_a_newer_directory(world, path, everything):
     olga, ann, bob = await office(world, "team/2027/ledger")
+    if everything:  # Its entry then no longer says that it is shared by name.
+        await olga(lambda grid: grid.path("home:team").cap())
     await olga(lambda grid: grid.path("home:team").remove(recursive=True))
     await olga(lambda grid: grid.path("home:team").mkdir())
     error = await outcome(olga(lambda grid: grid.path(f"home:{path}").restore(everything=everything)))
@@ -53,6 +56,41 @@ async def test_a_restore_finishes_the_removal_of_someone_who_was_forgotten_meanw
     await put(ann, "team:ledger", "later")
     assert await olga.read(f"home:club/{'crew' if 'name' in how else 'team'}/ledger") == "later"
     assert not (await bob.opened_by_kept_keys() or await unfinished(olga))
+
+
+@pytest.mark.parametrize("how", ["trash", "to a time", "by a colleague"])
+@simulated()
+async def test_the_original_of_a_share_that_was_moved_out_does_not_come_back_open(world, how):
+    olga, ann, _ = await office(world, "team/pay/may")
+    await olga.share("home:team/pay", cy := Member(world, "cy"), write=True)
+    await cy.keep_keys()
+    then = await olga(moment)
+    await olga(lambda grid: grid.path("home:team/pay").rename(grid.path("home:pay")))
+    await olga(lambda grid: grid.shares.forget("cy"))
+    assert (await olga(lambda grid: grid.shares.people()), await unfinished(olga)) == (["ann", "bob"], {})
+    if how == "by a colleague":
+        await ann(lambda grid: grid.path("team:pay").restore())
+        assert await unfinished(olga) == {"home:team/pay": ["cy"]}
+        await olga.remove("home:team/pay", cy)
+    elif how == "trash":
+        await olga(lambda grid: grid.path("home:team/pay").restore())
+    else:
+        await olga(lambda grid: grid.path("home:").restore_to(then))
+    assert await ann.read("team:pay/may") == "team/pay/may\n"
+    assert not (await cy.opened_by_kept_keys() or await unfinished(olga))
+
+
+@simulated()
+async def test_a_colleagues_restore_closes_a_link_at_the_top_of_the_share_too(world):
+    olga, ann, bob = await office(world)
+    await bob.set_up("receipts/may")
+    await link(bob, "home:receipts", "team:receipts")
+    await bob.keep_keys()
+    then = await olga(moment)
+    await olga.remove("home:team", bob, links="copy")
+    await ann(lambda grid: grid.path("team:").restore_to(then))
+    await put(olga, "home:team/receipts/june", "later")
+    assert await texts_seen_by(bob) == {"receipts/may\n"}
 
 
 async def with_bobs_link(world):

@@ -173,3 +173,37 @@ async def test_a_share_that_is_moved_out_of_another_stays_with_its_people(world)
     assert await cy.read("pay:may") == "later"
     assert (await olga.people())["home:pay"] == {"cy": "read"}
     assert ("later", True) not in await bob.opened_by_kept_keys()
+
+
+@simulated()
+async def test_people_go_back_with_a_share_whose_move_a_restore_undoes(world):
+    olga, _, _ = await office(world, "team/pay/may")
+    await olga.share("home:team/pay", cy := Member(world, "cy"), write=True)
+    then = await olga(moment)
+    await olga(lambda grid: grid.path("home:team/pay").rename(grid.path("home:pay")))
+    await olga(lambda grid: grid.path("home:").restore_to(then))
+    await put(cy, "pay:may", "later")
+    assert await olga.read("home:team/pay/may") == "later"
+    assert await olga.people() == {"home:team": {"ann": "write", "bob": "write"}, "home:team/pay": {"cy": "write"}}
+
+
+@simulated()
+async def test_people_keep_a_file_whose_other_name_is_moved_out_of_a_share(world):
+    olga, _, _ = await office(world, "team/ledger", "rota")
+    await olga.share("home:rota", cy := Member(world, "cy"))
+    await link(olga, "home:rota", "home:team/rota")
+    await olga(lambda grid: grid.path("home:team/rota").rename(grid.path("home:private")))
+    await put(olga, "home:private", "never shared")
+    await put(olga, "home:rota", "later")
+    assert await cy.read("rota:") == "later"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner can change a grant, and is not told")
+@simulated()
+async def test_a_share_that_a_colleague_moves_out_of_another_stays_with_its_people(world):
+    olga, ann, _ = await office(world, "club/team/pay/may", place="home:club")
+    await olga.share("home:club/team", Member(world, "dee"))
+    await olga.share("home:club/team/pay", cy := Member(world, "cy"))
+    await ann(lambda grid: grid.path("club:team/pay").rename(grid.path("club:pay")))
+    await put(olga, "home:club/pay/may", "later")
+    assert await cy.read("pay:may") == "later"

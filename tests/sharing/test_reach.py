@@ -135,8 +135,20 @@ async def test_a_removed_share_inside_another_is_taken_back_with_that(world):
     olga, _, bob = await office(world, "team/sub/ledger")
     await olga.share("home:team/sub", bob, write=True)
     await olga(lambda grid: grid.path("home:team/sub").remove(recursive=True))
+    assert [*await who_has(olga, "home:team")] == ["home:team"]
     await olga(lambda grid: grid.shares.forget("bob"))
     assert not await bob.opened_by_kept_keys()
+
+
+@simulated()
+async def test_anothers_unfinished_removal_does_not_hide_a_share_inside(world):
+    olga, _, bob = await office(world, "team/ledger", "team/pay/may")
+    await olga.share("home:team/pay", cy := Member(world, "cy"))
+    await bob.set_up()
+    await link(bob, "team:ledger", "home:mine")
+    assert isinstance(await outcome(olga.remove("home:team", bob)), OutcomeUnknownError)
+    error = await outcome(olga.remove("home:team", cy, links="copy"))
+    assert isinstance(error, BadInputError) and "has 'pay' in it" in str(error)
 
 
 @simulated(converges=False)

@@ -243,8 +243,7 @@ async def test_so_is_one_that_has_come_out_of_a_removed_directory_unless_that_wa
         await (root / "d").cap()
     await (root / "d").remove(recursive=True)
     await (root / "d/e").mkdir(parents=True)
-    with pytest.raises(RefusedError, match="which is shared") if is_shared else nullcontext():
-        await path.restore()
+    await path.restore()
     await path.restore_to(then)
     assert await (younger if is_shared else grid.file(cap)).read() == (b"later" if is_shared else b"d/e/pay")
 

@@ -111,6 +111,8 @@ class Old:
     """For a link to something of the old tree that has new caps."""
     enters_share: bool = False
     leaves_share: bool = False
+    listed_under: Cap | None = None
+    """The key that a directory had then. An alias leads to the present one."""
     has_fresh_keys: bool = False
     """Its match is a copy of it."""
     is_weakened: bool = False
@@ -229,7 +231,7 @@ class Plan:
                 if self._entered.setdefault(entry.cap, old) is not old:
                     return
                 entries, version = await self._names.entries(entry.write_cap, self._time_us)
-                doubt = self._accept(version)
+                doubt, old.listed_under = self._accept(version), version.cap
                 old.children, old.doubt = [Old(old.path / one.name, one) for one in entries], doubt or old.doubt
         except (NoSuchVersionError, UnavailableError) as error:
             if isinstance(error, DeletedError) and old is not self.top:
@@ -454,7 +456,9 @@ class Plan:
         A copy that has its name stays. Otherwise it comes back only for reading, as one in a trash does.
         """
         top = self.top
-        rekeyed = {top} if top.cap != top.entry.cap and (top.cap or top.entry.is_shared) else set()
+        rekeyed = (
+            {top} if top.cap != (top.listed_under or top.entry.cap) and (top.cap or top.entry.is_shared) else set()
+        )
         for parent, old in top.under():
             if parent in rekeyed or old.has_fresh_keys or (old.entry.is_shared and not old.match):
                 rekeyed.add(old)

@@ -14,6 +14,7 @@ may be in the grant of someone who has since been removed, so that file moves tw
 import logging
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
 from functools import partial
 
 from tenfold.client.api.change_logs import provide_log
@@ -24,15 +25,18 @@ from tenfold.client.directory.errors import BeingUnsharedError, PathError, finis
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.unshare.outward_links import Choice
+from tenfold.client.directory.unshare.unsharing import SealLiftedError
 from tenfold.client.sharing import rules
 from tenfold.client.sharing.reach import Found, How, Way, find, has_ended, ways_to
 from tenfold.client.sharing.records import ID_BYTES, Access, Grant, People, Person, Record, Share, code_for, people_of
-from tenfold.errors import BadInputError, ConflictError, DeletedError, RefusedError, TenfoldError
+from tenfold.errors import BadInputError, ConflictError, DeletedError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import owner_of
 
 log = logging.getLogger(__name__)
+
+_TRIES = 3
 
 
 class Giving:
@@ -54,7 +58,7 @@ class Giving:
                 if share.people.get(name) in (None, access):  # They may have removed its alias, and get it back.
                     share.since[name] = book.serial
                 rules.set_access(book, share, name, access)
-                share.path = str(path)
+                share.path, share.left_by = str(path), ""
 
         path, random = await self.home_of(path), self._grid.peers.host.random
         book, entry = await self.book.read(), await path.entry()
@@ -91,15 +95,16 @@ class Giving:
         path, book = await self.home_of(path), await self.book.read()
         name, row = person_named(book, name), await path.row()
         will_move = _is_to_move(book, row, name)
-        ways = await ways_to(path, book, inside=not will_move)
+        is_listed = any(rules.lists(share, name) for share in rules.shares_of(book, row.caps))
+        ways = await ways_to(path, book, inside=not is_listed)  # Otherwise they lose what is inside too.
         _check_no_more(ways, name, None, path, will_move=will_move)
-        if will_move:
-            await self._take_back(path, name, links)
-            return True
         for way in ways:
             if way.how is How.INSIDE and way.gives_more(name, None):
                 inner = "/".join(way.path.names[len(path.names) :])
                 raise PathError(f"{name} does not have {path}, but has {inner!r} in it; remove them from that")
+        if will_move:
+            await self._take_back(path, name, links)
+            return True
         for way in ways:
             if not way.share:
                 log.warning("whoever has a cap of %s, which was handed out as it is, still reaches it", way.path)
@@ -131,25 +136,46 @@ class Giving:
             if person := (await self.book.read()).people.get(name):
                 await self.end_grant(person)
             await self.book.change(forget)
-        if still_open := ", ".join(repr(found.share.path) for found in left.values() if found):
+        if still_open := ", ".join(repr(found.share.path) for found in left.values() if found and found.counts):
             raise RefusedError(
                 f"the code of {name} has ended, but their caps still open what was {still_open}; restore that, which"
                 " finishes the removal, or empty the trash that has it, or unshare it where it lives"
             )
 
     @asynccontextmanager
-    async def restoring(self) -> AsyncIterator[None]:
+    async def restoring(self) -> AsyncIterator[set[bytes]]:
         """See `Shares.restoring`."""
-        away: list[Share] = []
+        shares, away = list[Share](), list[Share]()
         with suppress(TenfoldError):  # They stay listed. A restore must work when little else does.
-            unfinished = [share for share in (await self.book.read()).shares if share.stale]
+            shares = (await self.book.read()).shares
+            unfinished = [share for share in shares if share.stale]
             away = [one.share for one in await each(unfinished, partial(find, self._grid)) if one and not one.path]
-        yield
+        yield {cap.index for share in shares for cap in (share.cap, share.next) if cap}
         for share in away:
             who = ", ".join(share.stale)
             with finishing(f"it is restored, but {who} may still reach {share.path}, so repeat their removal"):
                 if (found := await find(self._grid, share)) and found.path:
                     await self._move(found.path, None)
+                    await self._move_back(share.left_by, found.path)
+
+    async def move_on(self, share: Share, path: GridPath, *, force: bool) -> None:
+        """Its people get what is at the path instead. That is noted as shared before they get its key."""
+
+        def move_on(book: People) -> None:
+            for one in [one for one in book.shares if (one.id, one.cap) == (share.id, share.cap)]:
+                rules.move_on(book, one, cap, self._grid.peers.host.random.randbytes(ID_BYTES).hex())
+                one.path = str(path)
+
+        cap = await path.cap_for_people(for_writers="write" in share.people.values(), force=force)
+        await self._provide_log(cap)
+        book = await self.book.change(move_on)
+        await self.publish(book, [name for one in rules.shares_of(book, [cap]) for name in one.people])
+
+    async def _move_back(self, share_id: str, path: GridPath) -> None:
+        """If a restore has undone a share's move, its people go back with it."""
+        for share in [share for share in (await self.book.read()).shares if share.id == share_id and share.people]:
+            if (found := await find(self._grid, share)) and not found.path:
+                await self.move_on(share, path, force=False)
 
     async def end_grant(self, person: Person) -> None:
         with preparing():
@@ -196,7 +222,16 @@ class Giving:
         return dict(zip((share.id for share in theirs), await each(theirs, partial(find, self._grid)), strict=True))
 
     async def _move(self, path: GridPath, links: Choice | None) -> None:
-        """Steps 2 and 3."""
+        """Steps 2 and 3. A colleague's restore from the trash is not kept waiting, and has them begin again."""
+        for tries_left in reversed(range(_TRIES)):
+            try:
+                return await self._move_once(path, links)
+            except OutcomeUnknownError as error:
+                if not (tries_left and isinstance(error.__cause__, SealLiftedError)):
+                    raise
+                path = replace(path, pins=())
+
+    async def _move_once(self, path: GridPath, links: Choice | None) -> None:
         seen = rules.shares_of(book := await self.book.read(), (await path.entry()).caps)
         await path.unshare(links=links, heirs=(heirs := _Heirs(self, book, rules.limits_of(seen))))
         await each({*heirs.fresh.values()}, self._provide_log)

@@ -57,12 +57,16 @@ class Found(NamedTuple):
     path: GridPath | None
     """Where it lives. None if that is in a trash, or under none of the member's own aliases."""
 
+    @property
+    def counts(self) -> bool:
+        return bool(self.path) or not self.share.left_by
+
 
 async def ways_to(home: GridPath, book: People, *, inside: bool = False) -> list[Way]:
     """`home` is from `at_home`. Looking `inside` takes a walk through the place for each other share."""
 
     async def by_links(share: Share) -> list[Way]:
-        if not (cap := await _living_cap(home.grid, share)) or not cap.directory:
+        if share.left_by or not (cap := await _living_cap(home.grid, share)) or not cap.directory:
             return []
         items = (await Walk(home.grid, links=True).through([Place.of(cap.write_cap())])).items
         leading = [(one, to) for one in items if (to := one.entry.cap) and to.index in hows and not one.removed_us]
@@ -75,8 +79,10 @@ async def ways_to(home: GridPath, book: People, *, inside: bool = False) -> list
     async def from_inside(share: Share) -> list[Way]:
         cap = await _living_cap(home.grid, share)
         way = cap and rows[-1].cap and await way_down(home.grid, rows[-1].cap, cap)
-        names = (edge.entry.name for edge in reversed(way or ()))
-        return [Way(How.INSIDE, GridPath(home.grid, home.root, (*home.names, *names)), share)] if way else []
+        if not (way and all(edge.entry.name and not edge.entry.hidden for edge in way)):  # It may be in a trash.
+            return []
+        names = (edge.entry.name for edge in reversed(way))
+        return [Way(How.INSIDE, GridPath(home.grid, home.root, (*home.names, *names)), share)]
 
     rows = [await GridPath(home.grid, home.root).row(), *(await home.trail())[1:]]
     ways: list[Way] = []

@@ -80,6 +80,8 @@ class Share(Granted):
     """Those who may have more of its keys than they are to, each with the serial at which they lost the right."""
     since: dict[str, int] = {}
     """See `Gift`."""
+    left_by: str = ""
+    """The id of a share that has moved on, and left this in a trash. Its people count here only if it comes back."""
 
 
 class Person(Struct):

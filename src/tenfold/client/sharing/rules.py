@@ -83,6 +83,14 @@ def settle(book: People, seen: Iterable[Share], fresh: dict[str, Cap]) -> None:
     book.shares = [share for share in book.shares if share.people or share.stale]
 
 
+def move_on(book: People, share: Share, new: Cap, new_id: str) -> None:
+    """Its people keep the keys of what it leaves behind, so they are stale on that."""
+    stale = dict.fromkeys(share.people, book.serial) | share.stale
+    book.shares.append(Share(new_id, share.name, share.cap_text, path=share.path, stale=stale, left_by=share.id))
+    share.stale = {}
+    share.lead_to(new)
+
+
 def grant_for(book: People, name: str) -> Grant:
     def granted(share: Share) -> Gift:
         caps = [cap if share.people[name] == "write" else cap.read_cap() for cap in (share.cap, share.next) if cap]

@@ -9,12 +9,12 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.moves.copies import Copies
 from tenfold.client.directory.path import GridPath, Paths
 from tenfold.client.directory.unshare.outward_links import Choice
-from tenfold.client.sharing import reach, rules
+from tenfold.client.sharing import reach
 from tenfold.client.sharing.giving import Giving, person_named
 from tenfold.client.sharing.receiving import Offer, Receiving
 from tenfold.client.sharing.records import Access, People, Share, code_for, grant_in
 from tenfold.errors import BadInputError, BygoneError
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import WriteCap
 
 Place = str | GridPath
 
@@ -92,13 +92,14 @@ class Shares:
 
     async def people(self) -> list[str]:
         """All who have a code, also if they have no share now, and all whose removal is unfinished."""
-        return rules.names_in(await self._book())
+        book = await self._book()
+        return sorted({*book.people, *(name for share in book.shares if not share.left_by for name in share.stale)})
 
     async def given(self, place: Place | None = None) -> list[Given]:
         """All that this member shares. With a place: every way by which someone reaches that, or something in it."""
         book = await self._book()
         if place is None:
-            found = filter(None, await each(book.shares, partial(reach.find, self._grid)))
+            found = [one for one in await each(book.shares, partial(reach.find, self._grid)) if one and one.counts]
             return sorted(await each(found, _describe), key=lambda given: given.path)
         path = self._path(place)
         ways = await reach.ways_to(await path.at_home() or path, book, inside=True)
@@ -117,29 +118,21 @@ class Shares:
         """What others share with this member. Whatever has just arrived gets its alias."""
         return await self._with_aliases(await self._receiving.receive())
 
-    def restoring(self) -> AbstractAsyncContextManager[None]:
-        """Around a restore. A share that it brings back within reach has its unfinished removals finished."""
+    def restoring(self) -> AbstractAsyncContextManager[set[bytes]]:
+        """Around a restore. A share that it brings back within reach has its unfinished removals finished.
+
+        It gives the indexes of the member's shares.
+        """
         return self._giving.restoring()
 
     async def lead_on(self, copies: Copies) -> None:
-        """People keep a share that is moved out of another. Its copy is noted as shared before they get its key."""
-
-        def lead(book: People) -> None:
-            for share in book.shares:
-                if share.cap.index in fresh:
-                    share.lead_to(fresh[share.cap.index])
-
-        fresh: dict[bytes, Cap] = {}
+        """People keep a share that is moved out of another."""
         shares: list[Share] = []
         with suppress(BygoneError):  # Where disks have been lost, so says a list that was never made.
             shares = (await self._book()).shares if any(copy.was_shared for copy in copies.values()) else []
-        for share in shares:
+        for share in [share for share in shares if share.people]:
             if (copy := copies.get(share.cap.index)) and (path := await reach.home_of_cap(self._grid, copy.cap)):
-                fresh[share.cap.index] = await path.cap_for_people(for_writers=True, force=True)
-        if fresh:
-            book = await self._giving.book.change(lead)
-            moved = rules.shares_of(book, fresh.values())
-            await self._giving.publish(book, [name for share in moved for name in share.people])
+                await self._giving.move_on(share, path, force=True)
 
     def _path(self, place: Place) -> GridPath:
         return place if isinstance(place, GridPath) else self._grid.path(place)

@@ -22,8 +22,9 @@ Copies = dict[bytes, Copied]
 
 
 def may_have_moved_out(seen: Stat | None) -> bool:
-    """The original can still be read, in a trash. So whoever keeps such a cap must look its name up again."""
-    return bool(seen and seen.header and Header.parse(seen.header).section(Tag.MOVED_OUT))
+    """What a share has left behind can still be read, in a trash. So whoever keeps its cap must look it up again."""
+    header = Header.parse(seen.header) if seen and seen.header else None
+    return bool(header and (header.section(Tag.MOVED_OUT) or header.section(Tag.REMOVED)))
 
 
 def relinked(link: Entry, copies: Copies) -> Entry:

@@ -120,7 +120,7 @@ async def move(
     on_copied(copy.copies)
     if session.secret:
         with finishing(f"{name!r} is moved, but an alias or a share may still lead to its original in the trash"):
-            await session.lead_on(copy.copies)
+            await session.lead_on(copy.successors)
     return moved
 
 
@@ -188,6 +188,14 @@ class _Copy:
         names = [(name, node) for cap, node in nodes.items() for name in self._names[cap]]
         copied = [(name, Copied(node.cap, node.copied, node.version, name.is_shared)) for name, node in names]
         return {cap.index: copy for name, copy in copied for cap in name.caps}
+
+    @property
+    def successors(self) -> Copies:
+        """Without the copies of files that live on under another name."""
+        ended = {entry.cap for entry in self._closed_links}
+        names = [name for cap, names in self._names.items() if not (cap.directory or cap in ended) for name in names]
+        living = {cap.index for name in names if name.register for cap in name.caps}
+        return {index: copy for index, copy in self.copies.items() if index not in living}
 
     @property
     def was_shared(self) -> bool:
