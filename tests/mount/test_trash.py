@@ -240,6 +240,12 @@ def test_a_file_gets_the_room_of_a_removed_one_once_the_trash_is_emptied_as_the_
     assert member("get", "home:new").stdout == data
 
 
+def test_a_new_file_that_another_program_removes_at_once_is_no_scrap(root, here):
+    sh("printf text > report; /bin/rm report", here.path)
+    root.restore(everything=True)  # That leaves temporary files.
+    assert (root / "report").open().read() == b"text"
+
+
 def test_webdav_and_fsspec_name_the_cure_at_a_full_quota(shared_grid, start_dav):  # noqa: F811
     member = Member(shared_grid, "cramped over HTTP", quota="2 MB")
     member("alias", "create", "home")
