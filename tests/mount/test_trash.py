@@ -241,7 +241,7 @@ def test_a_file_gets_the_room_of_a_removed_one_once_the_trash_is_emptied_as_the_
 
 
 def test_a_new_file_that_another_program_removes_at_once_is_no_scrap(root, here):
-    sh("printf text > report; /bin/rm report", here.path)
+    sh("printf text > report; rm report; true", here.path)
     root.restore(everything=True)  # That leaves temporary files.
     assert (root / "report").open().read() == b"text"
 

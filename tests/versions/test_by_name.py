@@ -9,7 +9,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Ids, Kind, mark_of
 from tenfold.client.directory.register import Register
 from tenfold.client.history import rewinding
-from tenfold.errors import RefusedError
+from tenfold.errors import RefusedError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
 from tenfold.protocol.file import keeping
@@ -263,7 +263,7 @@ async def test_a_preview_names_the_links_that_it_does_not_follow(world, grid):
 
 
 @on_device()
-async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(world, grid):
+async def test_an_unsharing_beyond_two_quotas_deletes_no_trash_and_goes_on_once_that_is_emptied(world, grid):
     await publish(world, grid, quotas={grid.peers.key: 2_000_000})
     shared = await tree(grid, "shared/f") / "shared"
     for name in (f"{kind}{number}" for kind in ("live", "old") for number in range(9)):
@@ -273,8 +273,12 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
         await (shared / f"old{number}").remove()
     before = await texts(shared)
     await publish(world, grid, quotas={grid.peers.key: 1_000_000})  # An unsharing may use two quotas.
+    with pytest.raises(TenfoldError, match="tenfold trash empty"):
+        await shared.unshare()
+    assert await texts(shared) == before and len(await shared.trash()) == 9
+    await shared.empty_trash()
     await shared.unshare()
-    assert await texts(shared) == before and len(await shared.trash()) < 9
+    assert await texts(shared) == before
 
 
 @pytest.mark.usefixtures("plain_moves")
