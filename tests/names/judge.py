@@ -101,7 +101,7 @@ class Judge:
             may_come = self.is_due or self.of("restore") or who in self.reached_by(*MOVES, *MAKINGS, "ln")
             if who and not (may_come and who in self.at[place]):
                 yield "name came", place
-        had = Counter(one.who for one in self.before.found)
+        had = Counter([*(one.who for one in self.before.found), *self.before.on_their_way])
         for who, count in Counter(one.who for one in self.after.found if is_file(one)).items():
             links = sum(who in self.at[command.place] for command in self.of("ln"))
             is_copied = self.of("rm-aside") or any(one.verb == "mv-f" for one in self.all_commands)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.stored.asking import Presence, is_closed, presence
+from tenfold.client.directory.stored.rules import leaves_a_copy
 from tenfold.client.directory.trash.trashed import EARLIER, Label, emptied_row, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import WriteCap
@@ -44,6 +45,8 @@ class Survey:
     """The rows that may keep a key without a name."""
     expiring: set = field(default_factory=set)
     """The lines under the rows of an unfinished expiry. Those that were saved too late for it must come back."""
+    on_their_way: list = field(default_factory=list)
+    """The originals of moves out of a share that are done, but whose killed movers have left them unfiled."""
     shown: dict = field(default_factory=dict)
     """What each of the caps that were asked about shows."""
     read_only: dict = field(default_factory=dict)
@@ -82,6 +85,9 @@ async def survey(top, caps, grid):
             result.hidden += [row for row in hidden if not is_bound_for_trash(row)]
             marked = (await grid.directory(cap).table.stored()).entries
             result.hidden += [row for row in marked if row.renaming or (row.move and row.move.heir)]
+            for row in marked:
+                if row.move and leaves_a_copy(row) and not any(one.name == row.name for one in stored):
+                    unfiled_originals.append(row)
             return await grid.directory(cap).entries(), [
                 entry_for(row, cap) for row in hidden if is_bound_for_trash(row)
             ]
@@ -117,14 +123,16 @@ async def survey(top, caps, grid):
             else:
                 await note(entry, (*path, name), True)
 
-    result = Survey()
+    result, unfiled_originals = Survey(), []
     await visit(top, (), False)
+    originals = [*unfiled_originals]
     found, hidden, result = result.found, result.hidden, Survey(hidden=[*result.hidden])
     for row in result.hidden:
         label, name = Label.split(name := row.name.partition(HIDDEN)[0]) or (None, name)
         if row.trash.fingerprint:
             await (visit_trash(row.cap, [], ()) if label and label.closed else note(row, (name,), True))
     result = Survey(found, hidden, result.lines)
+    result.on_their_way = [who for row in originals for who in (await lines(row, row.name) or ())[:1]]
     result.shown = {cap: await lines_of(grid, cap) for cap in caps}
     async for path, entry in grid.path(top.read_cap()).walk(lambda *_: None):
         if path.names:
