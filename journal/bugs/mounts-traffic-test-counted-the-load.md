@@ -11,7 +11,9 @@ A trace of every request and datagram showed that the edit moves 116 kB, and two
 
 **A wrong guess** was that sessions had expired, since ten openings are about as large. Pauses of 8 and 25 s before the edit opened none.
 
-**Fix.** Both were faults of the test. It now waits for the stored row, and its mount probes only after 1.5 s. With the stopped servers it then moved 116 to 130 kB, the rest being spare reads.
+**Fix.** The first was a fault of the test, which now waits for the stored row. The second is not fixed. To make the test steady, its mount first probes after 1.5 s, where the product does so about 20 ms after a reply is due.
+So it no longer counts the probes for replies that are up to 1.5 s late, the answers to those, or a stream that is dialled for want of them. With the stopped servers it then moved 116 to 130 kB, the rest being spare reads.
 Probes could be made smaller, but a lost last piece would then cost a further round trip, on the lines where that matters most.
 
-The same edit from a shell inside the mount moves 129 kB, which is within the aim. It was listed as a bug because its test took the worst of ten, and so usually met one of the extras. It now takes the least.
+**Left.** With the product's own timers, late servers take the edit past 128 KiB. From a shell inside the mount it moves 129 kB even with none late. That test keeps the product's timers and the worst of ten mounts, and is still expected to fail.
+It used to fail only by meeting one of the extras by chance, so it now pauses the servers for a second. Taking the least of ten instead was tried, and two reviews rejected that as an easier demand.

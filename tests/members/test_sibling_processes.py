@@ -47,6 +47,21 @@ async def beside(home, other_home=None, *, never_blocks=True):
         yield own, await second.open(own.cap), taken
 
 
+async def begin_a_save(file):
+    """Returns its task once it is under way. It ends when the process has taken another's edit."""
+
+    async def wait(draft):
+        begun.set()
+        while not any(edit.is_handed for edit in file._saver._line.queue):
+            await asyncio.sleep(0.01)
+        await draft.write(0, b"A")
+
+    begun = asyncio.Event()
+    saving = asyncio.create_task(file.edit(wait))
+    await begun.wait()
+    return saving
+
+
 async def test_writes_appends_and_replacements_are_saved_by_the_process_that_has_the_claim(home):
     async with beside(home) as (own, other, taken):
         await other.write(1, io.BytesIO(b"b"))
@@ -58,8 +73,9 @@ async def test_writes_appends_and_replacements_are_saved_by_the_process_that_has
         assert len(taken) == 3 and await own.read() == b"New"
 
 
-async def test_appends_of_both_processes_each_land_once_and_in_their_order(home):
-    async with beside(home) as (own, other, _):
+@pytest.mark.parametrize("never_blocks", [False, True])
+async def test_appends_of_both_processes_each_land_once_and_in_their_order(home, never_blocks):
+    async with beside(home, never_blocks=never_blocks) as (own, other, _):
         lines = [(file, b"%s%02d" % (name, n)) for n in range(20) for file, name in ((own, b"A"), (other, b"B"))]
         stats = await asyncio.gather(*(file.append(line) for file, line in lines))
         content = await own.read()
@@ -74,14 +90,10 @@ async def test_a_program_that_may_block_takes_no_edit_between_its_calls(home):
 
 
 async def test_its_own_save_returns_only_once_the_edit_that_it_has_taken_is_answered(home):
-    async def wait_for_the_other(draft):
-        while not any(edit.is_handed for edit in own._saver._line.queue):
-            await asyncio.sleep(0.01)
-        await draft.write(0, b"A")
-
     async with beside(home, never_blocks=False) as (own, other, taken):
+        saving = await begin_a_save(own)
         handed = asyncio.create_task(other.append(b"x"))
-        await own.edit(wait_for_the_other)
+        await saving
         assert taken == [b"x"] and not own._finder.cache.siblings._taking
         assert (await handed).offset == 4
 
@@ -106,17 +118,19 @@ async def test_an_edit_that_the_other_process_cannot_make_gets_its_own_error(hom
             await other.append(b"x")
 
 
-async def test_a_process_that_does_not_answer_is_passed_over(home, monkeypatch):
+@pytest.mark.parametrize("never_blocks", [False, True])
+async def test_a_process_that_does_not_answer_is_passed_over(home, monkeypatch, never_blocks):
     monkeypatch.setattr(siblings.Siblings, "_accept", lambda self: None)
     monkeypatch.setattr(siblings, "_GREETING_S", 0.01)
-    async with beside(home) as (own, other, taken):
+    async with beside(home, never_blocks=never_blocks) as (own, other, taken):
         await other.append(b"x")
         assert not taken and await own.read() == b"a123x"
 
 
-async def test_an_edit_whose_taker_hung_is_not_applied_after_a_later_save(home, monkeypatch):
+@pytest.mark.parametrize("never_blocks", [False, True])
+async def test_an_edit_whose_taker_hung_is_not_applied_after_a_later_save(home, monkeypatch, never_blocks):
     async def hang(saver, save, write=Saver._write):
-        if saver is own._saver:
+        if saver is own._saver and any(edit.is_handed for edit in save.batch.edits):
             await woken.wait()
         return await write(saver, save)
 
@@ -124,14 +138,16 @@ async def test_an_edit_whose_taker_hung_is_not_applied_after_a_later_save(home, 
         return await ask(self, connection, edit, 0.05)
 
     woken = asyncio.Event()
-    async with beside(home) as (own, other, taken):
+    async with beside(home, never_blocks=never_blocks) as (own, other, taken):
         steps = sys.modules[Saver.__module__]._STEPS
         monkeypatch.setitem(steps, next(step for step in steps if step.name == "WRITE"), hang)
         monkeypatch.setattr(siblings.Siblings, "_ask", ask)
+        saving = [] if never_blocks else [await begin_a_save(own)]
         with pytest.raises(OutcomeUnknownError, match="another program on this device"):
             await other.write(0, b"lost")
         await other.write(0, b"next", if_version=(await other.stat()).version)
         woken.set()
+        await asyncio.gather(*saving)
         await own.append(b"!")
         assert not taken and await own.read() == b"next!"
 

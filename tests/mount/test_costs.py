@@ -2,6 +2,7 @@
 
 import os
 import random
+import threading
 
 import pytest
 
@@ -15,7 +16,7 @@ pytestmark = needs_fuse
 SEGMENT_BYTES = 128 * 1024
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def patient_mounts(monkeypatch):
     monkeypatch.setenv(PATIENT, "1")
 
@@ -30,6 +31,7 @@ def wait_until_made(top, name):
     wait_for(lambda: top.thread.run(stored).state is State.NAMED)
 
 
+@pytest.mark.usefixtures("patient_mounts")
 def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
     stored = (root / "file").create()
     stored.write(500_000_000, data := random.Random(0).randbytes(8_000_000))
@@ -41,9 +43,9 @@ def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
     assert stored.read(500_000_000, len(data)) == data[:4_000_000] + bytes(4096) + data[4_004_096:]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shell's `cd` and probes take what is to spare")
 def test_a_small_change_from_a_shell_inside_the_mount_moves_less_than_a_segment(shared_grid, start_mount, root):
-    """It takes the least of several new mounts. There is 1 kB to spare, and each late server costs a spare read."""
-    totals = []
+    """It takes the worst of several new mounts. The servers are late for a moment, as they are on a busy machine."""
     for name in "abcdefghij":
         (top := root / name).mkdir()
         mount = start_mount(shared_grid.home, top.cap())
@@ -52,9 +54,14 @@ def test_a_small_change_from_a_shell_inside_the_mount_moves_less_than_a_segment(
         stored.truncate(10**9)
         wait_until_made(top, "file")
         with traffic(mount.process.pid) as moved:
-            sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", mount.path)
-        totals.append(moved.sent + moved.received)
-    assert 4096 * 7 / 3 < min(totals) < SEGMENT_BYTES
+            shared_grid.pause(*range(10))
+            (resuming := threading.Timer(1, shared_grid.resume, range(10))).start()
+            try:
+                sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", mount.path)
+            finally:
+                resuming.join()
+        if moved.sent + moved.received >= SEGMENT_BYTES:
+            pytest.fail(f"mount {name} moved {moved.sent + moved.received} bytes")
 
 
 def test_writing_a_file_anew_sends_only_what_changed(here, root, tmp_path):
