@@ -46,3 +46,13 @@ Once 0.8.0 is shut out and its history has expired, ids can replace `ancestry.py
 ## The test for the next of this kind
 
 `sharing/test_interleaved.py` runs removals among saves, renames, an open file, a synced folder, walks, links, the trash and restores, in a seeded order on real servers. The colleagues act between the steps of a removal, and not truly beside them, which keeps it steady. `REMOVAL_SEEDS="0 20"` runs more seeds.
+
+## Not yet done: what a new writer can open
+
+A write cap still opens earlier versions from before it was given, and what was erased in the last eight days. No code was tried this time. By reading:
+
+- **Refusing** such a cap would meet nearly every directory that is in use, since its trash expires all the time.
+- **Fresh keys at the first sharing** would do, if only the owner could follow `OLD_KEY`, and if a directory's copy kept no version with the old caps in it. Today it is copied with those, and then rewritten name by name.
+- **A second writer** needs fresh keys again. Those who stay would then lose their past, unless their grants had a key for each generation.
+
+Hard links still cross the edge of a share too. [That refusal was built before](no-key-leaves-a-share.md).

@@ -131,6 +131,15 @@ async def test_a_link_from_before_a_removal_comes_back_only_for_reading(world, h
 
 
 @simulated()
+async def test_a_link_only_reads_in_the_copy_of_a_share_that_has_been_renamed_since_a_removal(world):
+    olga, _, bob, then = await with_bobs_link(world)
+    await olga.remove("home:team", bob, links="copy")
+    await olga(lambda grid: grid.path("home:team").rename(grid.path("home:former")))
+    await olga(lambda grid: grid.path("home:team").restore_to(then))
+    assert isinstance(await outcome(put(olga, "home:team/books/receipts/june", "later")), ReadOnlyError)
+
+
+@simulated()
 async def test_a_link_that_the_owner_chose_to_keep_comes_back_as_it_was(world):
     olga, _, bob, then = await with_bobs_link(world)
     await olga.remove("home:team", bob, links="keep")

@@ -46,6 +46,7 @@ from tenfold.client.history.reverting import reads_same
 from tenfold.client.history.revision import Doubt, NoSuchVersionError, Revision, UnlistedError
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import DeletedError, NotFoundError, RefusedError, UnavailableError
+from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 
@@ -189,7 +190,7 @@ class Plan:
         self._leave_unshared()
         if any(old.problem and old.entry.kind is Kind.DIRECTORY for _, old in self.top.under()):
             await each(list(self.added()), self._spare_if_older, AT_ONCE)
-        self._close_old_links()
+        await self._close_old_links()
         self._note_shares()
         contents = {old: old.revision for _, old in self.top.under() if old.revision}
         await each(contents, self._check, AT_ONCE)
@@ -450,17 +451,19 @@ class Plan:
             if not spots.isdisjoint(map(spot_of, self.walk.under(item) or [item])):
                 self._spare(parent, item, "it seems to have been unshared since, so it stays where it is")
 
-    def _close_old_links(self) -> None:
+    async def _close_old_links(self) -> None:
         """Whoever has lost their keys since may have those of what a link led to. So it must take no saves again.
 
         A copy that has its name stays. Otherwise it comes back only for reading, as one in a trash does.
         """
+        if not self.links():
+            return
         top = self.top
         rekeyed = (
             {top} if top.cap != (top.listed_under or top.entry.cap) and (top.cap or top.entry.is_shared) else set()
         )
         for parent, old in top.under():
-            if parent in rekeyed or old.has_fresh_keys or (old.entry.is_shared and not old.match):
+            if parent in rekeyed or old.has_fresh_keys or (not old.match and await self._was_taken_back(old)):
                 rekeyed.add(old)
         chosen_in = {old.cap for old in rekeyed}  # A link that is still in one of these was kept by choice.
         for parent, old in top.under():
@@ -468,6 +471,15 @@ class Plan:
             if parent in rekeyed and not (is_chosen or old.leads_to) and self._leads_out(old):
                 self._unmatch(old)
                 self._close_link(old, self._items.get((parent.cap, fold(old.entry.name))))
+
+    async def _was_taken_back(self, old: Old) -> bool:
+        """For a directory that is to be made anew. Its old row may be from before it was shared."""
+        if old.entry.is_shared or not (old.entry.kind is Kind.DIRECTORY and old.entry.counted):
+            return old.entry.is_shared
+        with suppress(NotFoundError):
+            versions = await self._session.file(old.entry.write_cap).past.own()
+            return any(pointer.is_closed(one.header) for one in versions)
+        return False
 
     def _close_link(self, link: Old, here: Item | None) -> None:
         link.entry = link.entry.but(cap=link.entry.write_cap.read_cap())
