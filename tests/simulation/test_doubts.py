@@ -11,7 +11,7 @@ from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.membership import doubts
 from tests.simulation.liars import Liar
-from tests.simulation.planted import nothing, swap
+from tests.simulation.planted import nothing, swap, together
 from tests.simulation.tangle import run_tangle
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.world import simulated
@@ -164,8 +164,22 @@ def test_servers_that_join_do_not_turn_five_denials_into_seven():
     simulated(servers=16, group_bits=0, converges=False)(five_denials_meet_new_holders)()
 
 
+ADOPTING_FIRST = swap("server.membership.joining._may_vote_early", lambda *_: False)
+"""A stand-in that votes early opens its cases only later, and so has none to inherit. Which it does is chance."""
+
+
+def test_servers_that_adopt_before_they_vote_do_not_turn_five_denials_into_seven():
+    with ADOPTING_FIRST():
+        test_servers_that_join_do_not_turn_five_denials_into_seven()
+
+
 @pytest.mark.parametrize(
-    "bug", [swap("server.membership.doubts.inherit", nothing), swap("protocol.membership.refutation.WRITE_QUORUM", 5)]
+    "bug",
+    [
+        together(ADOPTING_FIRST, swap("server.membership.doubts.inherit", nothing)),
+        swap("protocol.membership.refutation.WRITE_QUORUM", 5),
+    ],
+    ids=["not inherited", "five denials"],
 )
 def test_a_doubt_that_is_dropped_too_soon_is_caught(bug):
     with bug(), pytest.raises(AssertionError):
