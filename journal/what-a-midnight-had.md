@@ -51,6 +51,8 @@ They faulted the first draft of the rules twice.
 
 ## What is left
 
-- A version that was replaced on its own day can still be adopted if fewer than seven who had the next one answer at that moment. It then stays held for eight days, since those who adopted it no longer deny it. Midnight still gives the right version.
+- A version that was replaced on its own day can still be adopted if fewer than seven who had the next one answer at that moment. It then stays held for eight days, since those who adopted it no longer deny it. Midnight still gives the right version. Only the model shows this. In the simulator the stand-ins' later answers freed it again.
+- If three liars and four that have since gone away were all that took a save, its midnight gives the version before. A doubt whenever four witnesses are silent would end that, but would refuse many midnights in a storm, since former stand-ins count too. It would first take a statement by every former holder that it owes a group nothing. That was designed and not built.
+- An upload is dated from its beginning, by up to five minutes. Signing again before each commit would read the source twice, and the holders' date cannot be told from a slow clock's.
 - A device of 0.8.0 with a wrong clock still moves midnight by up to an hour, and servers of 0.8.0 still adopt outlived versions until they are upgraded.
 - The extra round trip is needed only within an hour of midnight by the true time. A device could skip it if it had stored a recent lead. That is left for work on speed.

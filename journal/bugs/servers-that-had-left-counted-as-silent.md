@@ -6,6 +6,6 @@
 
 **Fix.** A leaver that owes nothing sends `Farewell` to every server before its status says that it has left. Those who hear it name it no more, unless it takes a slot or offers shares again. A tester of the fix showed that servers which were off missed it, so holders also name those who have left in their lists, and four of them are believed. Leaving out every retired server was simpler, but one that is still handing over may have the only copies of a hold.
 
-**Left.** A leaver of 0.8.0 says no farewell. Retiring the leaver with `--gone` ends the doubt, as before.
+**Left.** A leaver of 0.8.0 says no farewell. Retiring the leaver with `--gone` ends the doubt, and the error now says so.
 
 **Test:** `tests/versions/test_leavers.py`.

@@ -153,6 +153,8 @@ async def as_of(own: list[Revision], night: int) -> list[Revision]:
     chosen, why = await _highest_readable([one for one in had if not one.header.deleted], lists)
     if not why and (hiders := lists.hiders(chosen.header if chosen else None, night)):
         why = f"another version may be the one from that midnight: {lists.names(hiders)} did not answer"
+        if any(lists.peers.link(key).server.retired for key in hiders):
+            why += " (for servers that have left, the keeper ends this with 'tenfold coop retire --gone')"
     if not chosen:
         if why and all(one.header.deleted or one.time_us > night_us for one in own):
             raise UnlistedError(why)
