@@ -57,7 +57,7 @@ async def test_retired_servers_that_nobody_has_heard_finish_still_do(world, grid
     world.hold(Farewell)
     await retire_four(world)
     file = await ruined_under_one_slow_clock(world, grid)
-    with pytest.raises(UnlistedError, match="did not answer .*coop retire --gone"):
+    with pytest.raises(UnlistedError, match=r"did not answer .*coop retire --gone"):
         await file.revision(at=midnight(grid))
 
 

@@ -151,6 +151,8 @@ class Surplus:
                 self._restart(mark)
 
     def tick(self) -> None:
+        if self._membership.departing:
+            self.owed_groups()  # That says farewell when the time has come, even if nobody asks.
         now, bits = self._peers.host.now(), self._membership.roster.placement.bits
         for mark in [mark for mark in self._marks if mark[0].bits < bits]:
             for part in mark[0].at(bits):
