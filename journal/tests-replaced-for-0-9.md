@@ -4,7 +4,8 @@ A test that demands what a new rule forbids is replaced by one as strict. This l
 
 ## No save deletes the trash
 
-[The rule](room.md) made about 80 cases fail, and two loop for ever. Paths are under `tests/`. Unless a row says otherwise, a test keeps its name, seeds, sizes and limits.
+[The rule](room.md) made about 80 cases fail, and two loop for ever. An independent tester read each replacement, and found three weaker, which were made good. `what_a_restore_needs_does_not_give_way_to_it` has become nearly vacuous, since no save may take what it protects.
+Paths are under `tests/`. Unless a row says otherwise, a test keeps its name, seeds, sizes and limits.
 
 ### The same demands, on scraps
 
@@ -15,7 +16,7 @@ Only the filling of the trash has changed: its files are now temporary ones.
 | `simulation/test_giving_way.py`, `simulation/test_charged_once.py` | All that use `filled`, and the one on 13 servers that fills its own |
 | `simulation/test_notices_and_quotas.py` | All, through `household`. They passed before, but ordinary trash would make them vacuous |
 | `operations/test_quotas.py` | `a_small_edit_does_not_slip_past_one_that_needs_room_from_the_trash` |
-| `members/test_giving_way.py` | `the_trash_can_be_emptied_while_it_gives_way`. `nor_in_the_stead_of_one_whose_whole_trash_is` is now `nothing_removed_goes_in_the_stead_of_a_scrap_…` |
+| `members/test_giving_way.py` | `the_trash_can_be_emptied_while_it_gives_way`. `nor_in_the_stead_of_one_whose_whole_trash_is` is now `a_scrap_whose_whole_trash_is_out_of_reach_stays_…`, and lets a newer scrap go |
 | `members/test_replacing.py` | `no_copy_gives_way_to_another_of_the_same_command`. `only_the_oldest_trash_gives_way_for_it` is now `only_the_oldest_scraps_…` |
 | `members/test_missing_disks.py` | `the_rest_of_the_trash_still_gives_way` is now `the_scraps_of_other_directories_still_give_way` |
 | `members/test_trash_commands.py`, `operations/test_space.py` | `edits_that_wait_for_room_keep_their_order`, `making_and_deleting_files_costs_nothing_lasting`. Both lengthen the 5 s within which a file is temporary, since a busy machine exceeds them |
@@ -33,9 +34,9 @@ Trees are never scraps, so their races are run against what can still delete the
 |---|---|---|
 | `members/test_giving_way.py` | `no_newer_entry_goes_in_the_stead_of_one_that_is_out_of_reach` | `an_entry_that_is_out_of_reach_does_not_expire_early_nor_a_young_one_in_its_stead`. A newer entry that has had its week may now go first |
 | | `a_tree_with_a_colleagues_file_is_passed_over` | The same |
-| | `a_file_that_has_a_name_in_use_gives_no_room` | The same. It no longer demands that other entries stay, since early expiry frees what it can |
+| | `a_file_that_has_a_name_in_use_gives_no_room` | `…_outlasts_the_early_expiry_of_its_other_name`, with another set-up. It no longer demands that other entries stay, since early expiry frees what it can |
 | | `a_removed_directory_that_has_an_alias_does_not_give_way` | `…_does_not_expire_early` |
-| | `a_removed_directory_does_not_give_way_to_a_save_into_it` | `a_removed_directory_that_has_been_saved_into_does_not_expire_early` |
+| | `a_removed_directory_does_not_give_way_to_a_save_into_it` | `a_removed_directory_that_has_been_saved_into_does_not_expire_early`, and `…_does_not_expire_early_under_an_upload` |
 | | `what_is_held_for_lack_of_room_gives_way` | `…_can_be_emptied` |
 | `members/test_expiring_trees.py` | `a_tree_that_had_no_room_in_the_trash_keeps_a_save_as_it_gives_way`, which looped | `…_as_it_is_emptied` |
 | | `an_abandoned_upload_gives_way_with_its_removed_tree` | `…_expires_early_with_…` |
@@ -61,10 +62,10 @@ Trees are never scraps, so their races are run against what can still delete the
 
 | Old test | Now |
 |---|---|
-| Five about ransomware, from `yesterdays_files_outlast_…` to `a_directory_that_was_emptied_today_…` | The program goes on when it is refused. Everything must come back as before, now by `undelete` with its caps and not by `create`. `the_burst_is_refused_once_history_is_full` ends in `…_the_quota_is_full`, and the one on real servers is `on_real_servers_removed_files_make_no_room_and_all_come_back` |
+| Five about ransomware, from `yesterdays_files_outlast_…` to `a_directory_that_was_emptied_today_…` | The program goes on when it is refused. Everything must come back as before, now by `undelete` with its caps and not by `create`. `the_burst_is_refused_once_history_is_full` ends in `…_the_quota_is_full`, and the one on real servers is `on_real_servers_removed_files_make_no_room_and_all_come_back`. Its first new file has 100 kB for 600, to fit |
 | `nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_takes` | Only renamed, to `yesterdays_files_stay_in_the_trash_for_a_save_that_needs_them_all` |
 | `at_the_ceiling_only_todays_trash_gives_way` | `…_todays_scraps_…`. The refusal is now the quota's |
-| `a_restore_makes_its_room_from_what_was_added` | `a_restore_at_a_full_quota_leaves_what_was_added_in_the_trash`. The originals are deleted for good first, so the restore must copy them |
+| `a_restore_makes_its_room_from_what_was_added` | `a_restore_at_a_full_quota_leaves_what_was_added_in_the_trash`. The originals are deleted for good first, so the restore must copy them. The added files have 100 kB for 140, to fit |
 | `what_a_restore_needs_does_not_give_way_to_it` | One removal that only made room is final |
 | `what_history_cannot_take_stays_in_the_trash_for_a_day` | `a_large_removal_stays_in_the_trash_until_that_is_emptied_or_a_week_is_over` |
 | `a_file_that_a_fast_clock_made_is_guarded_…` | `…_does_not_give_way` |
@@ -74,7 +75,7 @@ Trees are never scraps, so their races are run against what can still delete the
 
 | Test | Change |
 |---|---|
-| `members/test_trash_histories.py`, `test_link_copies.py::nor_if_the_room_goes_at_any_step` | Stricter: they allowed files to have given way, and now allow no loss |
+| `members/test_trash_histories.py`, `test_link_copies.py::nor_if_the_room_goes_at_any_step` | Stricter: they allowed files to have given way, and now allow no loss. The histories have a scrap give way while another command runs |
 | `members/test_giving_way.py::what_an_interrupted_emptying_has_left_is_freed` | If the emptying had not begun, the save is refused and the whole tree must be restorable |
 | `members/test_leaving_shares.py::a_move_out_that_is_refused_costs_no_trash_…` | The trash stays in both outcomes, and the range of free room is wider, to reach a success |
 | `members/test_replacing.py::without_room_for_the_copy_…` | It looks for "over quota". The cure is now in the servers' refusal, which these files in memory do not word |

@@ -10,6 +10,9 @@
 
 The hour alone was not enough, since a program may end before it is over. [Not holding removed versions](../room.md#what-failed) lets a thief erase files.
 
+**Still open.** An independent tester ran a nightly script with one temporary file of 17% of the quota. After a sweep the next run fits, so it does not sweep, and every second file is held. It was refused from the sixth day.
+Sweeping when little is free does not help: any file that has seen a midnight is held whenever it goes. The rule would have to go by a file's size against the quota, which was not built.
+
 **Cost.** At a full quota a temporary file can be restored for only half a minute.
 
-**Tests.** `versions/test_limits_of_holds.py::test_temporary_files_that_are_removed_to_the_trash_are_never_refused`, and `simulation/test_churn_at_the_quota.py::test_small_files_in_the_trash_do_not_fill_the_history`.
+**Tests.** `versions/test_limits_of_holds.py::test_temporary_files_that_are_removed_to_the_trash_are_never_refused`, and `simulation/test_churn_at_the_quota.py::test_small_files_in_the_trash_do_not_fill_the_history`. `test_one_large_temporary_file_a_day_is_never_refused` shows what is open.

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.trash.giving_way import SURELY_KEPT_S
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import RefusedError, UnavailableError
@@ -100,12 +101,13 @@ async def test_an_entry_that_is_out_of_reach_does_not_expire_early_nor_a_young_o
     assert await home.trash() == ["newer"]
 
 
-async def test_nothing_removed_goes_in_the_stead_of_a_scrap_whose_whole_trash_is_out_of_reach():
-    home = await Household.make("mkdir d", "fill newer 500000", "scrap d/old 500000", "rm newer")
+async def test_a_scrap_whose_whole_trash_is_out_of_reach_stays_and_only_another_scrap_goes_in_its_stead():
+    home = await Household.make("mkdir d", "fill kept 500000", "rm kept", "scrap d/old 500000", "scrap newer 500000")
     trash = (grid := home.session()).file(trash_cap(await home.cap("d")))
     leave_room(home, "ann", 0)
     trash.own_header = trash.look = fail
-    assert await home.run("fill new 300000", grid) and await home.trash() == ["d/old", "newer"]
+    assert not await home.run("fill new 300000", grid)
+    assert await home.trash() == ["kept", "d/old"]
 
 
 async def test_a_tree_with_a_colleagues_file_is_passed_over():
@@ -185,6 +187,19 @@ async def test_a_removed_directory_that_has_been_saved_into_does_not_expire_earl
     assert await home.trash() == ["project"]
 
 
+@pytest.mark.usefixtures("no_notices")
+async def test_a_removed_directory_does_not_expire_early_under_an_upload():
+    home = await Household.make("mkdir project", "fill project/day 900000", "fill junk 700000")
+    cap = await home.cap("project")
+    await home.do("rm-r project", "rm junk")
+    home.world.now_s += SURELY_KEPT_S + 60
+    directory = (grid := home.session()).directory(cap)
+    async with directory.expecting(directory.new_entry("more", Kind.FILE, None)):
+        await home.do("early . 9000000")
+        assert await home.trash() == ["project"]
+    await grid.chores.close()
+
+
 @pytest.mark.parametrize("size", [0, 600_000, 900_000])
 async def test_a_save_into_a_removed_directory_at_a_full_quota_is_refused_and_deletes_nothing(size):
     first = "mkdir project", "alias work project", "put project/plan text", "fill junk 700000"
@@ -197,7 +212,7 @@ async def test_a_save_into_a_removed_directory_at_a_full_quota_is_refused_and_de
     assert await home.files() == {"project/plan": "text"}
 
 
-async def test_a_file_that_has_a_name_in_use_gives_no_room():
+async def test_a_file_that_has_a_name_in_use_outlasts_the_early_expiry_of_its_other_name():
     home = await a_week_after("fill film 2000000", "mkdir best", "ln film best/film", "rm-r best", "put a a", "rm a")
     await home.do("early . 1000000")
     assert len((await home.files())["film"]) == 2_000_000 and await home.trash() == []

@@ -17,6 +17,7 @@ from tenfold.client.directory.trees.items import Place
 from tenfold.client.directory.trees.walking import Walk
 from tests.members.household import Household
 
+SCRAP_BYTES = 50_000
 MEMBERS = ["ann", "sam"]
 VERBS = ["put", "put", "mkdir", "mv", "mv", "ln", "rm", "rm", "rm-r", "restore", "restore", "restore", "unshare"]
 
@@ -73,8 +74,11 @@ class History:
 
     async def fill_quota(self, member):
         world = self.home.world
+        await self.home.run(f"scrap n{next(self.numbers)} {SCRAP_BYTES}", member=member, secret=member.encode())
         world.quotas[member] = world.used_bytes(member) + self.rng.choice([0, -30_000, -2_000_000])
-        await self.home.run(f"put n{next(self.numbers)} filler", member=member, secret=member.encode())
+        racing = [self.pick(*await self.look()), f"put n{next(self.numbers)} filler", "early . 9000000"]
+        options = {"member": member, "secret": member.encode()}
+        await asyncio.gather(self.run(racing[0]), *(self.home.run(one, **options) for one in racing[1:]))
         await self.check()
 
     async def check(self):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import TenfoldError
+from tenfold.errors import RefusedError, TenfoldError
 from tests.versions.helpers import later, on_device, settled
 from tests.versions.holding import QUOTA
 from tests.versions.test_ceiling import TENTH, home
@@ -19,6 +19,17 @@ async def test_temporary_files_that_are_removed_to_the_trash_are_never_refused(w
         for _ in range(5):
             await (root / "tmp").create(world.random.randbytes(QUOTA // 20))
             await (root / "tmp").remove()
+        await settled()
+        await later(world, 1, reviewed=False)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="only a program that has had to make room sweeps early")
+@on_device(converges=False)
+async def test_one_large_temporary_file_a_day_is_never_refused(world, grid):
+    root, _ = await home(world, grid, 8)
+    for _ in range(10):
+        await (root / "tmp").create(world.random.randbytes(QUOTA // 7))
+        await (root / "tmp").remove()
         await settled()
         await later(world, 1, reviewed=False)
 
