@@ -8,6 +8,8 @@
 
 **Fix.** The store gets two limits with every roster. Growth and `status` go by the listed size, and all else by the larger of that and the former one.
 
+A tester of the fix found that history then filled the listed size and did not give way, so that no file fitted. Growth now leaves it out of the count.
+
 **Left.** When the 31 days end, the former size stays until the next roster or restart. It allows no growth.
 
 **Test.** `operations/test_changed_sizes.py`

@@ -31,4 +31,7 @@ A tester of the fix showed that rclone's defaults met the last row within those 
 
 **Left.** If a database is uploaded, and within ten minutes a second one's log and, more than 2 s later, that second database, the last is refused, and the first lies beside a foreign log until it is removed. A rename of a database to a free name is not checked, since a pair may be renamed in either order.
 
+**Open.** A tester of the fix copied a pair in one call, with quota for the database but not for its log. The new database was left beside the old log, with only the quota's error. An outage or a kill between the two saves would do the same.
+Emptying or removing the old log first would leave a sound database. It was not tried: `cp` skips a log that is unchanged, and a COPY under a lock expects the log's version, so either could then lose a good log.
+
 **Tests.** In `mount/test_webdav_replacing.py`: `test_a_database_is_not_replaced_while_its_log_stays` and the four after it.

@@ -7,6 +7,7 @@
 **Cause.** "Caught up" meant that the server votes and has its earlier versions. A file without earlier versions was never waited for.
 
 **Fix.** For each slot the server notes which shares it lacks when it is first asked, and is `catching up` until it has those. Later files do not count, or a busy server would never be up. Nor do shares that it keeps failing to get, unless it has been out of touch with its fellows in the last 30 s.
-That last rule came from a tester of the fix, who cut the line for a minute: every fetch failed, and the server called itself caught up.
+That last rule came from a tester of the fix, who cut the line for a minute: every fetch failed, and the server called itself caught up. Only a failure after those 30 s counts, since a long fetch outlasted them.
+Shares for which it has no room are reported like history that it cannot get, so `--wait` exits 3.
 
 **Test.** `simulation/test_refilling.py`

@@ -308,3 +308,14 @@ def test_a_log_that_is_sent_first_is_not_left_beside_a_database_that_was_just_sa
     send("PUT", "backup-wal", "db-wal")
     send("PUT", "backup", "db")
     assert (contents(root)["db"], contents(root).get("db-wal")) != (OLD, b"its log")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the database passes on the promise that its log follows")
+def test_a_log_that_is_refused_leaves_no_old_one_beside_the_new_database(shared_grid):
+    member = Member(shared_grid, "copying a large log", quota="3 MB")
+    system = fsspec.filesystem("tenfold", home=str(member.home))
+    top = system.grid.create(directory=True).cap
+    system.pipe({f"{top}/db": OLD, f"{top}/db-wal": b"log"})
+    with pytest.raises(tenfold.RefusedError, match="quota"):
+        system.pipe({f"{top}/db": NEW, f"{top}/db-wal": random.Random(0).randbytes(10_000_000)})
+    assert system.cat([f"{top}/db", f"{top}/db-wal"], on_error="omit") != {f"{top}/db": NEW, f"{top}/db-wal": b"log"}

@@ -1,5 +1,6 @@
 """Running servers follow the sizes that the keeper lists."""
 
+import asyncio
 import json
 import os
 
@@ -7,6 +8,7 @@ import pytest
 
 from tests.keepers.test_live import Coop
 from tests.live_grid import LiveGrid, tenfold, wait_for
+from tests.simulation.world import simulated
 
 SMALL_BYTES = 20_000_000
 
@@ -35,3 +37,15 @@ def test_a_smaller_disk_stops_growth_and_a_larger_one_allows_it_again(tmp_path, 
         list_all("2 GB")
         wait_for(lambda: min(sizes()) > 10 * SMALL_BYTES)
         grid.cli("put", "-", stdin=os.urandom(2_000_000))
+
+
+@simulated(converges=False)
+async def test_history_takes_no_room_from_files_while_it_has_a_former_size(world):
+    for server in world.servers:
+        server.server.store.set_limits(10**9, 20_000_000)
+    file = await world.device().create(b"")
+    for _ in range(14):
+        await file.replace(world.random.randbytes(5_000_000))
+        await asyncio.sleep(120)
+    assert all(server.server.store.used_bytes > 20_000_000 for server in world.servers)
+    await world.device().create(b"a new file")

@@ -6,18 +6,20 @@ import itertools
 import pytest
 
 from tenfold.protocol.wire.messages import Write
+from tenfold.protocol.wire.status_messages import Holdup
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 
+@pytest.mark.parametrize("size", [12_000_000, 60_000_000])
 @pytest.mark.parametrize("drop_s", [0, 20, 120])
 @simulated(bandwidth_bytes_s=125_000)
-async def test_an_emptied_server_is_catching_up_until_it_has_its_shares(world, drop_s):
-    file = await world.device().create(world.random.randbytes(12_000_000))
+async def test_an_emptied_server_is_catching_up_until_it_has_its_shares(world, drop_s, size):
+    file = await world.device().create(world.random.randbytes(size))
     (emptied := world.servers[0]).wipe()
     emptied.start()
     await world.until(lambda: emptied.server and emptied.server.membership.ready)
-    for second in range(600):
+    for second in range(3000):
         if second == 3 and drop_s:
             world.isolate(emptied)
             world.loop.call_later(drop_s, world.network.heal)
@@ -46,3 +48,13 @@ async def test_a_save_that_was_never_finished_keeps_no_server_catching_up(world,
     world.calm()
     await world.until(lambda: all(one.server and one.server.membership.ready for one in world.servers))
     await world.until(lambda: not any(one.server.repair.stats().lacks_history for one in world.servers), 60)
+
+
+@simulated(converges=False)
+async def test_an_emptied_server_says_so_if_it_has_no_room_for_its_shares(world):
+    await world.device().create(world.random.randbytes(60_000_000))
+    (emptied := world.servers[0]).wipe()
+    emptied.start()
+    await world.until(lambda: emptied.server)
+    emptied.server.store.set_limits(10_000_000, 10_000_000)
+    await world.until(lambda: list(emptied.server.repair.stats().missed.values()) == [Holdup.NO_ROOM_FOR_SHARE])

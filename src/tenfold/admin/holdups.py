@@ -18,6 +18,7 @@ _MISSED: dict[str, str] = _OWED | {
     Holdup.CURRENT: "Files whose earlier versions wait for the current one to be repaired",
     Holdup.FEW_SHARES: "Files with earlier versions of which it finds too few shares",
     Holdup.NO_ROOM: "Files whose earlier versions it has fetched, and has no room to record",
+    Holdup.NO_ROOM_FOR_SHARE: "Files for whose shares it has no room",
     Holdup.SILENT: "Files whose earlier versions too few holders list",
     Holdup.SWAPPING: "Files whose earlier versions wait until it has handed another share of them over",
 }

@@ -218,7 +218,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     else:
         _print_status(server, state, status)
     if arguments.wait and status.missed:
-        raise UnavailableError("the server runs, but cannot get some earlier versions; replace no other disk meanwhile")
+        raise UnavailableError("the server runs, but lacks what it names above; replace no other disk meanwhile")
 
 
 def _print_status(server: ServerFolder, state: str, status: Status) -> None:

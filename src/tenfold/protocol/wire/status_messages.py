@@ -117,6 +117,7 @@ class Holdup(enum.StrEnum):
     CURRENT = "current"
     FEW_SHARES = "few-shares"
     NO_ROOM = "no-room"
+    NO_ROOM_FOR_SHARE = "no-room-for-share"
     SILENT = "silent"
     SWAPPING = "swapping"
     UNCONFIRMED = "unconfirmed"
@@ -210,7 +211,7 @@ class Status(Message):
     owed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
     """The `owed_files`, by what they wait for."""
     missed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
-    """The files whose earlier versions it keeps failing to get."""
+    """The files whose earlier versions it keeps failing to get, or for whose shares it has no room."""
     unused_4: bool = False
     undecided: tuple[tuple[Count, Count], ...] = ()
     """For each group, the prefix and the number of files that an unfinished save keeps from being read."""

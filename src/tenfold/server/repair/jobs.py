@@ -68,6 +68,7 @@ class Job:
     waited_at: float = -_FAR
     """When a member last waited for it."""
     failures: int = 0
+    failed_at: float = 0.0
     failing_since: float = 0.0
     in_vain: int = 0
     """How often since its last fetch it found nothing to get, and goes on only because a member waits."""
@@ -271,6 +272,8 @@ class Jobs:
             job.outcome = None
         job.failures = job.failures + 1 if failure else 0
         job.lacks_room = bool(failure and failure.reason == Reason.DISK_FULL)
+        if failure:
+            job.failed_at = self._now()
         if job.failures == 1:
             job.failing_since = self._now()
         if job.patch and not 0 < job.failures <= _FAILURES_WITH_PARTS:
