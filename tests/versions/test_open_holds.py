@@ -24,6 +24,8 @@ from tests.versions.thieves import Thief, at_midnight, hide
 
 SLACK = 1.1
 """Each refusal is settled by a save of a header, and the shelf adds a little."""
+SCALE = 6
+"""With a quota so many times larger, those headers count for little."""
 
 
 @pytest.mark.parametrize("leaving", [1, 2, 7])
@@ -101,7 +103,16 @@ async def test_repair_does_not_take_a_member_over_the_ceiling(world, grid):
     assert await total(grid) <= CEILING * SLACK
 
 
-@known("above ten servers the ceiling is audited, and saves do not wait for that")
+@on_device(servers=30, group_bits=4, converges=False)
+async def test_a_burst_on_a_larger_grid_passes_the_ceiling_only_by_what_audits_miss(world, grid):
+    """They cut the three highest reports down, and so few files lie unevenly."""
+    root, texts = await home(world, grid, 24, 40_000 * SCALE, QUOTA * SCALE)
+    assert await flood(world, root, texts, size=40_000 * SCALE)
+    await reviewed(world)
+    assert await total(grid) <= CEILING * SCALE * 1.25
+
+
+@known("above ten servers, the earlier versions that are not held give way only at a later audit")
 @on_device(servers=30, group_bits=4, converges=False)
 async def test_a_burst_on_a_larger_grid_stays_under_the_ceiling(world, grid):
     root, texts = await home(world, grid, 24, 35_000)
@@ -129,16 +140,33 @@ async def test_large_saves_that_commit_at_once_stay_under_the_ceiling(world, gri
     assert await total(grid) <= quota * 3 // 2 * SLACK
 
 
-@known("holders cannot tell a save that takes caps back from any other that the owner's key marks so")
-@on_device(converges=False)
-async def test_rewrites_that_are_only_marked_as_unsharing_stay_under_the_ceiling(world, grid):
-    root, texts = await home(world, grid, 9)
-    for _ in range(2):
+async def rewritten_daily_as_ways_back(world, grid, root, names, size):
+    """Holders cannot tell these from any other saves that the owner's key marks so."""
+    for _ in range(4):
         with grid.peers.taking_back():
-            await flood(world, root, texts)
+            await flood(world, root, names, size=size)
+        await flood(world, root, names, size=size)
         await later(world, 1, reviewed=False)
     await reviewed(world)
-    assert await total(grid) <= CEILING * SLACK
+    return await total(grid) / SCALE
+
+
+@on_device(converges=False)
+async def test_saves_that_are_only_marked_as_ways_back_get_one_more_quota_and_no_more(world, grid):
+    root, texts = await home(world, grid, 9, size := TENTH * SCALE, QUOTA * SCALE)
+    with grid.peers.taking_back(), suppress(RefusedError):
+        for name in map(str, range(9, 30)):
+            texts[name] = await (root / name).create(world.random.randbytes(size))
+    assert 1.8 * QUOTA < (await grid.usage()).used_bytes / SCALE <= 2 * QUOTA
+    await later(world, 1, reviewed=False)
+    assert await rewritten_daily_as_ways_back(world, grid, root, texts, size) <= (CEILING + QUOTA) * SLACK
+
+
+@on_device(servers=30, group_bits=4, converges=False)
+async def test_the_second_quota_is_bounded_on_a_larger_grid(world, grid):
+    """But for what audits miss, which adds up over the days."""
+    root, texts = await home(world, grid, 24, size := 35_000 * SCALE, QUOTA * SCALE)
+    assert await rewritten_daily_as_ways_back(world, grid, root, texts, size) <= (CEILING + QUOTA) * 1.4
 
 
 @simulated(servers=16, group_bits=0, converges=False)

@@ -12,7 +12,7 @@
 5. Saves that the owner signs as bringing in nothing new get one more quota, which no ordinary save can use up: those
    that unshare, restore, revive, cut short, or change only names or the header. Rule 4 is then left to colleagues.
    The second quota that `accounting.limit_for` lets their files have is part of that one.
-6. On more than ten servers the ceiling is audited as quotas are.
+6. On more than ten servers the ceiling and the second quota are audited. Near them, saves wait for that.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
    the file short, needs room for them all.
 8. Of what is held of files that an unsharing has closed, three quarters are *lent*: they count neither against the
@@ -143,19 +143,19 @@ class Ceiling:
         if not (base or _tidies(header)) and files + growth > most:
             return  # The quota refuses it. Scraps may then give way, and today's are not held.
         growth = min(growth, most - files)
-        total, ceiling = files + growth + held + cost.held_bytes + guarded, holding.ceiling_bytes(quota)
+        total, ceiling = files + growth + held + cost.held_bytes + guarded, _ceiling_bytes(given, files)
         most_lent, added = given * 3 // 4, growth + cost.held_bytes + guarded
         total -= min(self.lent_bytes(owner.key), most_lent)
+        limit = max(ceiling, (holding.ceiling_bytes(given) + given) * takes_back)
         if (
-            total <= ceiling
-            and _fits_the_grid(self._audits, owner.key, added, ceiling)
-            and _fits_the_grid(self._audits_with_lent, owner.key, added, ceiling + most_lent)
+            total <= limit
+            and _fits_the_grid(self._audits, owner.key, added, limit)
+            and _fits_the_grid(self._audits_with_lent, owner.key, added, limit + most_lent)
         ):
             return
         changed = _worth(base.header) if base and cost.begins_hold else 0
         if not (
             self._is_light(owner.key, quota, changed, guarded)
-            or (takes_back and total <= holding.ceiling_bytes(given) + given)
             or ((_tidies(header) or not (added_chunks or is_cut)) and self._overdraw(owner.key, growth, cost, state))
         ):
             raise Refusal(Reason.HISTORY_FULL, "the owner's files and held versions would pass one and a half quotas")
@@ -266,10 +266,15 @@ class Ceiling:
         self._count_if_closed(index, state.newest())
 
 
+def _ceiling_bytes(quota_bytes: int, files_bytes: int) -> int:
+    """Files beyond a lowered quota can still be edited. Those of a second quota earn no more room for holds."""
+    return max(quota_bytes, files_bytes) + max(quota_bytes, files_bytes - quota_bytes) // 2
+
+
 def _fits_the_grid(audits: Audits, owner: bytes, added_bytes: int, limit_bytes: int) -> bool:
     """Rule 6."""
     try:
-        audits.check(owner, added_bytes, limit_bytes)
+        audits.check(owner, added_bytes, limit_bytes, is_strict=True)
     except Refusal as refusal:
         if refusal.reason != Reason.OVER_QUOTA:
             raise

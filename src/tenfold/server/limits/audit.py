@@ -3,7 +3,8 @@
 A small grid is asked in full. On a large one each server asks its own secret sample and allows for chance. If that
 leaves open whether the member is over quota, it asks all, as often as a budget allows. Silent servers count as empty
 and the highest answers are cut down, so neither absence nor three liars can lock a member out.
-Saves do not wait for an audit unless the last one found the member over quota.
+Saves do not wait for an audit unless the last one found the member over quota. A *strict* check, as of the ceiling,
+also has them wait once this server has taken its fair part of the room that was last found.
 """
 
 import asyncio
@@ -53,6 +54,10 @@ class Sample(NamedTuple):
     """The part of all files that this server has a share of."""
 
 
+def _checking() -> Refusal:
+    return Refusal(Reason.BUSY, "this server is checking the owner's quota again")
+
+
 class Audits:
     def __init__(
         self,
@@ -75,7 +80,7 @@ class Audits:
     def fair_part(self) -> float:
         return self._current_sample().fair_part
 
-    def check(self, member: bytes, growth: int, limit: int, new: bytes = b"") -> None:
+    def check(self, member: bytes, growth: int, limit: int, new: bytes = b"", *, is_strict: bool = False) -> None:
         """`growth` and `limit` are in bytes of one share. `new` is the file's index, if this server lacks the file."""
         own, fair_part = self._usage(member), self.fair_part
         if own + growth <= limit * fair_part:
@@ -83,6 +88,8 @@ class Audits:
         finding = self._findings.get(member)
         if not finding:
             self._start(member, growth, limit)
+            if is_strict:
+                raise _checking()
             return
         room = limit - finding.used_bytes
         asked, growth = growth, growth + own - finding.own_bytes
@@ -92,8 +99,11 @@ class Audits:
             self._start(member, asked, limit, new if growth > room else b"")
         if growth > room:
             if stale:
-                raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
+                raise _checking()
             raise Refusal(Reason.OVER_QUOTA, over_quota_detail(finding.used_bytes + growth - asked, limit, asked))
+        if is_strict and growth > room * fair_part and (stale or growth > asked):
+            self._start(member, asked, limit)
+            raise _checking()
 
     async def close(self) -> None:
         await self._running.close()
