@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Container
 from contextlib import asynccontextmanager, nullcontext
 
-from tenfold.base.database_files import database_of
+from tenfold.base.database_files import database_of, starts_database
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.databases import (
     DatabaseError,
@@ -12,7 +12,6 @@ from tenfold.client.directory.databases import (
     holds_database,
     is_log,
     log_stays,
-    may_be_database,
     start_of,
     staying_logs,
     together,
@@ -30,23 +29,21 @@ _FOLLOWING_S = 600
 @asynccontextmanager
 async def uploading(place: Location, data: Data, also: Container[str] = ()) -> AsyncIterator[None]:
     """Goes around saving a whole file under a name that may be free. The block itself must see that it is `unused`."""
-    if not (place.names and _concerns(place.name, data)):
+    start = start_of(data)
+    may_be_database = start is None or starts_database(start)
+    is_empty = start == b""  # Some programs empty a file before they send its content.
+    if not (place.names and (database_of(place.name) or may_be_database or is_empty)):
         yield
         return
     holder, name, label = await place.holder(), place.name, place.name
     entry = await holder.get(name)
     async with together(holder, entry, label, also) if entry else nullcontext():
-        if start_of(data) != b"" and not (entry and await has_content(holder.session, entry)):
+        if not is_empty and not (entry and await has_content(holder.session, entry)):
             if is_log(name):
                 await _check_new_log(holder, name, label, also)
-            elif may_be_database(data):
+            elif may_be_database:
                 await _check_new_database(holder, name, label, also)
         yield
-
-
-def _concerns(name: str, data: Data) -> bool:
-    """Whether saving this needs the checks. Some programs empty a file before they send its content."""
-    return bool(database_of(name)) or may_be_database(data) or start_of(data) == b""
 
 
 async def _check_new_log(holder: Holder, name: str, label: str, also: Container[str]) -> None:
