@@ -1,6 +1,7 @@
 """A file of keys or records with any one bit flipped is refused, and so is an endless one."""
 
 import json
+import os
 import re
 import resource
 import subprocess
@@ -44,16 +45,17 @@ def misread_places(path, read):
     """The offsets at which a flipped bit gives another answer and no error."""
     whole, places = path.read_bytes(), set()
     right = read(path)
-    for bit in range(8 * len(whole)):
-        flipped = bytearray(whole)
-        flipped[bit // 8] ^= 1 << bit % 8
-        path.write_bytes(flipped)
-        try:
-            if read(path) != right:
-                places.add(bit // 8)
-        except BadInputError:
-            pass
-    path.write_bytes(whole)
+    with path.open("r+b", buffering=0) as file:  # In place: ext4 flushes a file that is cut short and rewritten.
+        for bit in range(8 * len(whole)):
+            at = bit // 8
+            os.pwrite(file.fileno(), bytes([whole[at] ^ 1 << bit % 8]), at)
+            try:
+                if read(path) != right:
+                    places.add(at)
+            except BadInputError:
+                pass
+            os.pwrite(file.fileno(), whole[at : at + 1], at)
+    assert path.read_bytes() == whole
     return places
 
 
