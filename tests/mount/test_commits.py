@@ -12,7 +12,7 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.errors import NoSuchEntryError
-from tests.mount.mounting import needs_fuse
+from tests.mount.mounting import needs_fuse, sh
 from tests.operations.test_cooperative import Member
 
 pytestmark = needs_fuse
@@ -85,7 +85,8 @@ def cramped(shared_grid, start_mount, request):
         folder, filler = own.path(own.create(directory=True).cap), own.create(random.Random(0).randbytes(1_700_000))
         mount = start_mount(member.home, folder.cap())
         yield mount, folder, filler.delete
-        mount.stop()  # It exits with 1 if the index of a WAL found no room.
+        if mount.process.returncode is None:
+            mount.stop()
 
 
 @pytest.mark.parametrize("mode", MODES, ids=str)
@@ -159,6 +160,24 @@ def test_connections_in_wal_mode_go_on_after_a_refused_commit(cramped, sync):
             insert(second, 3, 100_000)
         assert numbers_in(first) == saved_numbers(folder) == [0, 2, 3]
     assert saved_numbers(folder) == [0, 2, 3]
+
+
+def test_connections_in_wal_mode_go_on_although_their_shared_index_has_found_no_room(cramped):
+    mount, folder, make_room = cramped
+    mode = Mode("wal", "normal")
+    with closing(mode.connect(mount / "db")) as first:
+        for size in 100_000, 10_000, 10:
+            with suppress(sqlite3.OperationalError):
+                while True:
+                    insert(first, 0, size)
+        before = numbers_in(first)
+        sh("sync db-shm", mount.path, code=None)
+        with closing(mode.connect(mount / "db")) as second:
+            assert numbers_in(second) == before
+            make_room()
+            insert(second, 1)
+        assert numbers_in(first) == saved_numbers(folder) == [*before, 1]
+    assert mount.stop() == 0, mount.log
 
 
 def test_a_connection_whose_wal_has_failed_does_not_damage_anothers_commits(here, root):

@@ -23,7 +23,7 @@ from fcntl import F_WRLCK
 from weakref import WeakKeyDictionary, WeakSet
 
 from tenfold.base import database_files
-from tenfold.base.database_files import JOURNAL, LOCK_BYTES, SQLITE_MAGIC, WAL, WalWriter
+from tenfold.base.database_files import INDEX_LOCK_BYTES, JOURNAL, LOCK_BYTES, LOG_INDEX, SQLITE_MAGIC, WAL, WalWriter
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
@@ -42,6 +42,8 @@ class Commits:
         """For a database, what the header says that was last written to it."""
 
     async def before_lock(self, handle: Handle, lock: Lock) -> None:
+        if lock.first in INDEX_LOCK_BYTES and handle.named.entry.name.endswith(LOG_INDEX):
+            handle.shared.is_wal_index = True
         if lock.flock or lock.last != LOCK_BYTES[-1] or lock.first not in LOCK_BYTES:
             return
         self._note_database(handle.shared)

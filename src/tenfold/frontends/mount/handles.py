@@ -51,6 +51,8 @@ class OpenFile:
     """Whose database it is, once this mount has claimed it."""
     is_sqlite: bool = False
     """A program here uses it as a SQLite database."""
+    is_wal_index: bool = False
+    """Or as the memory that such a database's connections share. It must go on working, but need not be saved."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
