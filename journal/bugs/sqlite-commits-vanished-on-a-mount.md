@@ -12,7 +12,7 @@ Going through the other modes showed more of the kind:
 | `TRUNCATE` with `NORMAL`, in exclusive mode | The emptying of the journal was unsaved, so the old journal undid the commit |
 | WAL, `synchronous=OFF` | The log was begun anew, or removed, after a checkpoint that was not saved |
 | `MEMORY` or `OFF`, `synchronous=OFF` | The database was saved only after the unlock had returned |
-| WAL, two connections | After one's save of the log had failed, it went on reading its own failed frames where the other had since committed, and its last checkpoint copied them into the database |
+| WAL, two connections | After one's save of the log had failed, it went on reading its own failed frames where the other had since committed |
 
 **Cure.** `frontends/mount/commits.py` saves within each step that SQLite cannot take back, and a database is never saved ahead of its journal. A refused commit in a WAL is taken back, so the connection goes on as on a full disk. A log that has failed for good cannot be read once another connection has opened it. The index of a WAL goes on working if it cannot be saved, since SQLite makes it anew. A refusal of it had locked new connections out.
 

@@ -180,8 +180,8 @@ def test_connections_in_wal_mode_go_on_although_their_shared_index_has_found_no_
     assert mount.stop() == 0, mount.log
 
 
-def test_a_connection_whose_wal_has_failed_does_not_damage_anothers_commits(here, root):
-    """Its last checkpoint would copy the frames of its failed commit, from where the other's now are."""
+def test_a_connection_whose_wal_has_failed_does_not_take_its_frames_for_anothers(here, root):
+    """Those of its failed commit lie where the other's now are."""
     mode = Mode("wal", "full")
     with closing(mode.connect(here / "db")) as first:
         insert(first, 0)
@@ -190,5 +190,7 @@ def test_a_connection_whose_wal_has_failed_does_not_damage_anothers_commits(here
             insert(first, 1, 200_000)
         with closing(mode.connect(here / "db")) as second:
             insert(second, 2)
+        with suppress(sqlite3.OperationalError):
+            assert numbers_in(first) == [0, 2]
     assert saved_numbers(root) == [0, 2]
     here.stop()
