@@ -17,6 +17,6 @@ A second tester found two faults in the first cure. A fetch that could not fit a
 
 **Cost.** A removal frees a device's disk only after a week, as far as a tenth of its free space goes. While it has hidden copies, a folder reads six headers a minute.
 
-**Limits.** A file that is edited in place all day still fills the bin, since the grid keeps one version an hour. Where the system does not tell whether a file is open, a removed one stays in `.tenfold-sync/replaced` for up to 30 days, and is not moved to the bin.
+**Limits.** A file that is edited in place all day still fills the bin, since the grid keeps one version an hour. Where the system does not tell whether a file is open, a removed one stays in `.tenfold-sync/replaced` for up to 30 days, and reaches the bin only then.
 
 **Tests.** `sync/test_bin.py`.
