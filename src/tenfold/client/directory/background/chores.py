@@ -4,7 +4,7 @@ Every chore is first written down in its directory, so one that never runs is do
 """
 
 import asyncio
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Awaitable, Callable
 from weakref import WeakValueDictionary
 
@@ -95,6 +95,8 @@ class Chores:
         self.posting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self.posted: OrderedDict[str, None] = OrderedDict()
         """The keys of the latest rows whose notices this session has posted. See `removal/notices.py`."""
+        self.moved_from = deque[Cap](maxlen=64)
+        """The directories out of which this session has last moved a name."""
         self.refilling: list[Cap] = []
         """Directories in a trash that take this session's names, since it is restoring them."""
         self.revived_us: dict[Cap, int] = {}

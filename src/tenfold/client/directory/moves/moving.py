@@ -96,6 +96,7 @@ async def rename(
 
     async def attempt() -> Moved:
         if target.cap != source.cap:
+            source.session.chores.moved_from.append(source.cap)
             return await across(source, name, target, new_name, terms, trail, freeing)
         return await pointing.rename_within(source, name, new_name, terms, program, freeing)
 

@@ -28,7 +28,7 @@ from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.discarding import discard, finish_freeing, half_freed
 from tenfold.client.directory.trash.expiring import bring_back, due_among, expire, is_worked_in, seems_due
-from tenfold.client.directory.trash.fingerprints import UNKNOWN, take_fingerprint
+from tenfold.client.directory.trash.fingerprints import UNKNOWN, stamps_under, take_fingerprint
 from tenfold.client.directory.trash.giving_way import FREE_PART, SURELY_KEPT_S, GivingWay, is_scrap
 from tenfold.client.directory.trash.trashed import entry_for, trash_cap
 from tenfold.client.directory.trees.items import Item, Place
@@ -126,8 +126,14 @@ class MemberTrash:
         name = entry_for(row, directory).name
         for item in await Walk(self._session).in_trash(Place.of(directory)):
             is_wanted = item.entry.name == name and await is_worked_in(self._session, item)
-            if is_wanted and await bring_back(self._session, item):
+            if is_wanted and not await self._has_taken_from(item) and await bring_back(self._session, item):
                 log.warning("%r is back, since it was saved to after its removal had been interrupted", item.name)
+
+    async def _has_taken_from(self, item: Item) -> bool:
+        """A move of this session may have raced a remover who is still at work. That change hides nothing."""
+        sources = {*self._session.chores.moved_from}
+        tree = (await stamps_under(self._session, item.entry)).values() if sources else ()
+        return any(entry.cap in sources for entry in tree)
 
     # ---- Expiring ----
 
