@@ -76,7 +76,8 @@ async def test_ordinary_saves_after_a_removal_leave_room_for_the_ways_back(world
 
 @simulated(converges=False)
 async def test_a_second_person_can_be_removed_on_the_next_day(world):
-    olga, ann, bob = await full_office(world, days=1)
+    """From a share of two thirds of the quota. Three copies of a full one would pass the second quota."""
+    olga, ann, bob = await full_office(world, days=1, size=420_000)
     for one in ann, bob:
         await one.keep_keys()
         await olga.remove("home:team", one)

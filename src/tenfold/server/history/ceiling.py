@@ -15,9 +15,9 @@
 6. On more than ten servers the ceiling and the second quota are audited. Near them, saves wait for that.
 7. A file's holds are charged to the owner of its newest held version. So a save under another deed, even one that cuts
    the file short, needs room for them all.
-8. Of what is held of files that an unsharing has closed, three quarters are *lent*: they count neither against the
-   ceiling nor against the second quota. So saves go on after a person is removed, and the ways back keep their room.
-   At most three quarters of a quota are lent.
+8. Of what is held of files that an unsharing has closed, three quarters are *lent*: they count against the second
+   quota instead of the ceiling, up to three quarters of it. So saves go on after a person is removed. Those that need
+   the loan must leave the ways back as much again as they have put on hold, since a restore would hold that too.
 
 A file's card says what is promised of it. Until the file is settled, that is estimated from the headers of its saves.
 """
@@ -145,12 +145,16 @@ class Ceiling:
         growth = min(growth, most - files)
         total, ceiling = files + growth + held + cost.held_bytes + guarded, _ceiling_bytes(given, files)
         most_lent, added = given * 3 // 4, growth + cost.held_bytes + guarded
-        total -= min(self.lent_bytes(owner.key), most_lent)
-        limit = max(ceiling, (holding.ceiling_bytes(given) + given) * takes_back)
+        bound, lent = holding.ceiling_bytes(given) + given, min(self.lent_bytes(owner.key), most_lent)
+        limit = limit_with_lent = max(ceiling, bound * takes_back)
+        if not takes_back:
+            to_undo = (held - self.closed.held_bytes(owner.key) + cost.held_bytes) * 9 / 8 / self._audits.fair_part
+            limit_with_lent = max(ceiling, min(ceiling + most_lent, bound - int(to_undo)))
         if (
-            total <= limit
+            total - lent <= limit
+            and total <= limit_with_lent
             and _fits_the_grid(self._audits, owner.key, added, limit)
-            and _fits_the_grid(self._audits_with_lent, owner.key, added, limit + most_lent)
+            and (not lent or _fits_the_grid(self._audits_with_lent, owner.key, added, limit_with_lent))
         ):
             return
         changed = _worth(base.header) if base and cost.begins_hold else 0
