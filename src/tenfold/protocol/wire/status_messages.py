@@ -268,7 +268,7 @@ class Usage(Message):
     newly_held_bytes: tuple[Count, ...] = ()
     """About how much of that was put on hold today and yesterday, since the server's start."""
     lent_bytes: tuple[Count, ...] = ()
-    """How much of what is held counts against the second quota instead of the ceiling. See `server/history/ceiling.py`."""
+    """How much of what is held counts against the second quota instead of the ceiling."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | GetQuota | Leave | Reach
