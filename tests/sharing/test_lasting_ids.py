@@ -207,3 +207,13 @@ async def test_a_share_that_a_colleague_moves_out_of_another_stays_with_its_peop
     await ann(lambda grid: grid.path("club:team/pay").rename(grid.path("club:pay")))
     await put(olga, "home:club/pay/may", "later")
     assert await cy.read("pay:may") == "later"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a move out of a share tells only aliases and grants")
+@simulated()
+async def test_the_owners_link_follows_what_she_moves_out_of_a_share(world):
+    olga, _, _ = await office(world, "team/pay/may")
+    await link(olga, "home:team/pay", "home:shortcut")
+    await olga(lambda grid: grid.path("home:team/pay").rename(grid.path("home:pay")))
+    await put(olga, "home:pay/may", "later")
+    assert await olga.read("home:shortcut/may") == "later"
