@@ -43,6 +43,18 @@ def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
     assert stored.read(500_000_000, len(data)) == data[:4_000_000] + bytes(4096) + data[4_004_096:]
 
 
+@pytest.mark.usefixtures("patient_mounts")
+def test_a_shell_that_enters_the_mount_adds_little_to_a_small_change(here, root):
+    """It moves 129 kB. The rest of the bound is for spare reads from late servers."""
+    stored = (root / "file").create()
+    stored.write(500_000_000, random.Random(0).randbytes(8_000_000))
+    stored.truncate(10**9)
+    wait_until_made(root, "file")
+    with traffic(here.process.pid) as moved:
+        sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", here.path)
+    assert 4096 * 7 / 3 < moved.sent + moved.received < SEGMENT_BYTES * 5 // 4
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shell's `cd` and probes take what is to spare")
 def test_a_small_change_from_a_shell_inside_the_mount_moves_less_than_a_segment(shared_grid, start_mount, root):
     """It takes the worst of several new mounts. The servers are late for a moment, as they are on a busy machine."""
