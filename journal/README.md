@@ -257,6 +257,8 @@ The sections below list every entry.
 - [Checking release 0.6.0 from outside](checking-0-6.md)
 - [Checking release 0.8.0 from outside](check-of-0.8.0.md)
 - [Timing 0.8.0 beside 0.7.0, the baseline and Ceph](timings-of-0.8.0.md)
+- [What the bugs of 0.8.0 have in common](causes-of-the-bugs-in-0.8.0.md)
+- [What the fixes of 0.9.0 cost the main job](timings-of-0.9.0.md)
 - [Random histories of every command that changes names](random-histories-of-names.md)
 - [A review of the design of 0.2.0](design-review.md)
 - [A second reading against the threat model](security-reading.md)
