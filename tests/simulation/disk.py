@@ -268,6 +268,9 @@ class SimDisk:
     def free_bytes(self):
         return max(0, self._hardware.capacity_bytes - self._hardware.used_bytes())
 
+    def lacks_inodes(self):
+        return False
+
     def device(self):
         return id(self._hardware.device)
 

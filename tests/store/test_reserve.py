@@ -1,10 +1,14 @@
 """The room that a store takes beforehand: how much, and when it gives that up."""
 
 import asyncio
+import contextlib
+import os
+from types import SimpleNamespace
 
 import pytest
 
 from tenfold.store import reserve
+from tenfold.store.disk import FolderDisk
 from tenfold.store.reserve import LEAST_BYTES, STEP_BYTES
 from tests.simulation.disk import SimDisk
 from tests.store.machine import simulate
@@ -103,3 +107,13 @@ def test_a_reserve_that_somebody_has_deleted_is_taken_again():
         await machine.run(store.close())
 
     simulate(scenario)
+
+
+def test_it_is_no_room_for_new_data_on_a_disk_without_inodes(tmp_path, monkeypatch):
+    (tmp_path / reserve.NAME).write_bytes(bytes(STEP_BYTES))
+    space = SimpleNamespace(f_bavail=0, f_frsize=4096, f_files=256, f_favail=50)
+    monkeypatch.setattr(os, "fstatvfs", lambda _: space)
+    with contextlib.closing(FolderDisk(tmp_path)) as disk:
+        assert reserve.ReservingDisk(disk).free_bytes() == STEP_BYTES
+        space.f_favail = 0
+        assert reserve.ReservingDisk(disk).free_bytes() == 0

@@ -39,7 +39,8 @@ class ReservingDisk:
         return str(self._disk)
 
     def free_bytes(self) -> int:
-        return self._disk.free_bytes() + self.held_bytes
+        free_bytes = self._disk.free_bytes()
+        return 0 if not free_bytes and self._disk.lacks_inodes() else free_bytes + self.held_bytes
 
     def write(self, name: str, offset: int, *pieces: bytes | memoryview) -> None:
         while True:
