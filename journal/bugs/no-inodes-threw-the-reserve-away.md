@@ -6,6 +6,6 @@
 
 **Cause.** A disk without inodes reports no free bytes, so that nothing is accepted which needs a new pack. The reserve added its own size to that zero. The upload was accepted, and each failed write cut the reserve, which frees no inode.
 
-**Fix.** Without inodes the reserve counts as no room.
+**Fix.** Without inodes the reserve counts as no room, and is not cut for a file that cannot be made. The first alone kept edits going, but the reserve was still lost, since the store had accepted the upload by an earlier count.
 
 **Test.** `store/test_reserve.py::test_it_is_no_room_for_new_data_on_a_disk_without_inodes`.

@@ -47,7 +47,7 @@ class ReservingDisk:
             try:
                 return self._disk.write(name, offset, *pieces)
             except OSError as error:
-                if error.errno not in NO_SPACE or not self.held_bytes:
+                if error.errno not in NO_SPACE or not self.held_bytes or self._needs_inode(name):
                     raise
             self._cut(self.held_bytes - STEP_BYTES - sum(map(len, pieces)))
 
@@ -68,6 +68,13 @@ class ReservingDisk:
                     await volume.try_write(partial(self._grow, volume))
                 await volume.try_write(partial(self._sync, volume))
         self._footprint_bytes = max(used_bytes + self.held_bytes, min(self._footprint_bytes, used_bytes + wanted))
+
+    def _needs_inode(self, name: str) -> bool:
+        """Giving up room would not help such a write."""
+        with suppress(OSError):
+            self._disk.size(name)
+            return False
+        return self._disk.lacks_inodes()
 
     def _may_grow(self, wanted_bytes: int) -> bool:
         return self.held_bytes + STEP_BYTES <= wanted_bytes and self._disk.free_bytes() > 2 * STEP_BYTES
