@@ -84,3 +84,7 @@ Trees are never scraps, so their races are run against what can still delete the
 | `sync/test_pace.py::what_the_quota_has_refused_…[a removal]` | Dropped, since a removal makes no room. `a_refused_step_is_done_within_a_minute_of_there_being_room` is new |
 | `simulation/test_notices_and_quotas.py::emptying_the_trash_restores_a_revoked_members_file_…` | It runs without `protocol-7`, since with it the save is refused |
 | `versions/test_open_holds.py::rewrites_that_are_only_marked_as_unsharing_stay_under_the_ceiling` | An `xfail` that demanded 1½ quotas of marked saves. The second quota stays, so `saves_that_are_only_marked_as_ways_back_get_one_more_quota_and_no_more` demands 2½. It is looser, and fails on the source before [the fix](bugs/the-second-quota-had-no-bound.md) |
+
+## An expected failure that passed by chance
+
+`simulation/test_room_on_disks.py::test_so_it_can_after_more_rounds_of_edits` fails only in some schedules, and those of its five seeds changed. Of seeds 5 to 20, only 10 still shows the bug, so that one is added.
