@@ -88,3 +88,7 @@ Trees are never scraps, so their races are run against what can still delete the
 ## An expected failure that passed by chance
 
 `simulation/test_room_on_disks.py::test_so_it_can_after_more_rounds_of_edits` fails only in some schedules, and those of its five seeds changed. Of seeds 5 to 20, only 10 still shows the bug, so that one is added.
+
+## A new test that passed by chance
+
+`keepers/test_lowerings.py` demanded that after a burst on 14 servers, each of ten holders keeps some version of every file. With newcomers who are told of lowerings, that held on one seed of five, and stopped holding on that one when a change to the ceiling shifted the schedule. It is a bug, and has [an entry](bugs/holders-cut-guarded-versions-unevenly.md). The demand is now an expected failure. The passing test demands that every original can be read, and that no holder has cut all its history. With newcomers who are not told, the test is unchanged.
