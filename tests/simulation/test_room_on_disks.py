@@ -193,7 +193,7 @@ async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_di
 
 
 @pytest.mark.xfail(strict=True, raises=TenfoldError, reason="refused edits have filled the catalog")
-@simulated(seeds=[10, *range(5)], converges=False)
+@simulated(seeds=[*range(5), 10], converges=False)
 async def test_so_it_can_after_more_rounds_of_edits(world):
     """In some schedules, enough room happens to be left."""
     await remove_after_edits_on_four_filled_disks(world, 3)
